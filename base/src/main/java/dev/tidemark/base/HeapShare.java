@@ -4,7 +4,10 @@ import java.util.Arrays;
 
 /** The budgets into which a server divides its heap. docs/configuration.md lists them. */
 public enum HeapShare {
-  /** Partly received messages. */
+  /** What connections hold, the windows of uploads, and the disk reads in flight. */
+  WINDOWS(12, 4L << 30),
+
+  /** Partly received votes and reservations. */
   UPLOADS(20, 1L << 30),
 
   /** Commits from their admission until they are applied, with the map nodes that they change. */
@@ -16,20 +19,8 @@ public enum HeapShare {
   /** The primary's memory of recently written keys. */
   RECENT_KEYS(10, Long.MAX_VALUE),
 
-  /** The handshakes, buffers and queued requests of accepted connections. */
-  CONNECTIONS(8, 4L << 30),
-
-  /** Replies above 1 MiB, from before they are read until they are sent. */
-  LARGE_REPLIES(3, 256L << 20),
-
-  /** Smaller replies that are read from disk, other than those with objects of up to 64 KiB. */
-  SMALL_REPLIES(2, 256L << 20),
-
-  /** Pages of commits for backups and the command line. */
-  COMMAND_REPLIES(1, 64L << 20),
-
-  /** Change summaries and exact records for clients that are behind. Half of it is a cache. */
-  CATCH_UP(3, 256L << 20),
+  /** The cache of change summaries, and the newest large invalidation record. */
+  CATCH_UP(2, 256L << 20),
 
   /** The newest entries of the replicated log, for the state machine and for lagging followers. */
   LOG_TAIL(2, 64L << 20),

@@ -60,7 +60,9 @@ final class StaticInitializers {
       protocol.ObjectKind
       protocol.OidGaps
       protocol.TypedObjects
+      protocol.stream.FlowLimits
       protocol.stream.TransferSink
+      protocol.wire.Lane
       protocol.wire.MessageDecoder
       protocol.wire.MessageDecoder$1
       protocol.wire.MessageType
@@ -68,6 +70,7 @@ final class StaticInitializers {
       protocol.wire.TaggedFields
       protocol.wire.TaggedFields$Tag
       transport.discovery.ClusterSurvey
+      transport.socket.ConnectionMemory
       transport.socket.CpuBudget
       transport.socket.EventLoop
       transport.socket.InlineScheduler

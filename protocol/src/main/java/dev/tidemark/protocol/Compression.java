@@ -84,6 +84,30 @@ public final class Compression {
         .toArray();
   }
 
+  /**
+   * Returns whether {@code checksum} may be that of the envelope that starts with {@code prefix},
+   * or that of its plain form. It expands nothing: the plain checksum starts the LZ4 block, whose
+   * first literals it nearly always is. If they are not at hand, any checksum may match.
+   */
+  public static boolean mayHaveChecksum(byte[] prefix, int checksum) {
+    if (Envelope.getChecksum(prefix) == checksum) {
+      return true;
+    }
+    if (prefix.length <= HEADER_BYTES
+        || Envelope.getFormat(prefix[Integer.BYTES]) != Envelope.FORMAT_LZ4) {
+      return false;
+    }
+    // A token's high four bits count the literals. If they are 15, more length bytes follow.
+    int literalCount = Byte.toUnsignedInt(prefix[HEADER_BYTES]) >> 4;
+    int index = HEADER_BYTES + 1;
+    for (boolean continued = literalCount == 15; continued && index < prefix.length; ) {
+      continued = prefix[index++] == -1;
+    }
+    return literalCount < Integer.BYTES
+        || prefix.length - index < Integer.BYTES
+        || ByteBuffer.wrap(prefix).getInt(index) == checksum;
+  }
+
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */
   public static int getExpandedBytes(byte[] envelope) {
     return Envelope.getFormat(envelope[Integer.BYTES]) != Envelope.FORMAT_LZ4

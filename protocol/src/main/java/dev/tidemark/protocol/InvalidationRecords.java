@@ -16,6 +16,9 @@ import java.util.UUID;
  * </pre>
  */
 public final class InvalidationRecords {
+  /** A longer batch is a single record. */
+  public static final int MAX_BATCH_BYTES = 128 << 10;
+
   /** Receives the records of a batch in TID order. */
   public interface Visitor {
     void visitOid(long tid, long oid);

@@ -36,6 +36,9 @@ public final class Limits {
   /** The most OIDs in one load or audit request. */
   public static final int MAX_REQUEST_OIDS = 4096;
 
+  /** The most OIDs of loads and fetches that a client has unanswered. */
+  public static final int MAX_OPEN_READ_OIDS = 4 * MAX_REQUEST_OIDS;
+
   /** How many references in a row one request follows. */
   public static final int MAX_REFERENCE_DEPTH = 4;
 

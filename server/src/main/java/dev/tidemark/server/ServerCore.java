@@ -13,11 +13,10 @@ import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
-import dev.tidemark.server.session.LargeRecords;
-import dev.tidemark.server.session.SessionBudgets;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.session.SuccessorTable;
+import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
@@ -140,8 +139,8 @@ public final class ServerCore {
         new SessionContext(
             settings,
             environment,
-            scheduler.guard(environment.loadExecutor()),
-            catchUpExecutor,
+            ReadQueues.create(
+                settings.heapBytes(), scheduler.guard(environment.loadExecutor()), catchUpExecutor),
             state,
             stateMachine.getTail(),
             new CatchUpReader(
@@ -153,8 +152,6 @@ public final class ServerCore {
             barriers,
             router,
             () -> draining,
-            new SessionBudgets(settings.heapBytes()),
-            new LargeRecords(),
             new SuccessorTable(settings.heapBytes()),
             claimedOid::get,
             new AtomicInteger(),
@@ -240,6 +237,11 @@ public final class ServerCore {
 
   public ConflictStatistics getConflicts() {
     return conflicts;
+  }
+
+  /** Returns the declared size of the blocking reads whose results no connection has yet. */
+  public long getReadBytesInFlight() {
+    return sessionContext.reads().getUsedBytes();
   }
 
   public int getClientCount() {

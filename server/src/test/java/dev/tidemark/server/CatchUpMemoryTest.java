@@ -3,6 +3,7 @@ package dev.tidemark.server;
 import static dev.tidemark.server.ScriptedServer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -28,8 +29,8 @@ class CatchUpMemoryTest {
   private static final int OID_COUNT = 60_000;
   private static final int OID_STRIDE = 200;
 
-  /** What each of the budgets admits at once with this heap. */
-  private static final int MAX_READ_COUNT = 4;
+  /** The queue for the change log gets an eighth of the windows. */
+  private static final long MAX_READ_BYTES = HeapShare.WINDOWS.getBytes(256 << 20) / 8;
 
   private final ScriptedServer server = new ScriptedServer(256 << 20, 64 << 10);
   private final Client writer = server.connect();
@@ -52,7 +53,6 @@ class CatchUpMemoryTest {
     clients.forEach(client -> client.received.clear());
     server.scheduler.runFor(Duration.ofMillis(250));
 
-    assertThat(server.heldCatchUpTasks).hasSize(MAX_READ_COUNT);
     assertThat(clients).allMatch(client -> client.received.getLast() instanceof ChangeSummary);
     releaseReads();
     clients.forEach(this::assertCaughtUp);
@@ -63,9 +63,8 @@ class CatchUpMemoryTest {
     connectWhileReadsAreHeld().forEach(Client::close);
     server.runDueTasks();
 
-    assertThat(runHeldReads()).isEqualTo(MAX_READ_COUNT);
+    assertThat(runHeldReads()).isZero();
     List<Client> clients = connectWhileReadsAreHeld();
-    assertThat(server.heldCatchUpTasks).hasSize(MAX_READ_COUNT);
     releaseReads();
     assertCaughtUp(clients.getLast());
   }
@@ -77,8 +76,8 @@ class CatchUpMemoryTest {
     stalledClients.forEach(client -> client.writablePartCount = 2);
     releaseReads();
 
-    assertThat(clients.getLast().watermark).isEqualTo(start.tid());
-    server.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(server.windowPool.getPeakBytes())
+        .isLessThan(server.windowPool.getCapacityBytes() / 2);
     assertCaughtUp(clients.getLast());
     for (Client client : stalledClients) {
       assertThat(client.received).noneMatch(Pong.class::isInstance);
@@ -99,7 +98,7 @@ class CatchUpMemoryTest {
 
     assertThat(server.heldCatchUpTasks).isEmpty();
     clients.forEach(client -> client.setWritable(true));
-    assertThat(server.heldCatchUpTasks).hasSize(MAX_READ_COUNT);
+
     releaseReads();
     assertThat(clients)
         .flatMap(client -> client.received)
@@ -116,18 +115,21 @@ class CatchUpMemoryTest {
     return clients;
   }
 
-  /** Returns the number of reads, including those that the held ones lead to. */
-  private int runHeldReads() {
-    int readCount = 0;
-    for (; !server.heldCatchUpTasks.isEmpty(); readCount++) {
-      server.heldCatchUpTasks.remove().run();
+  /** Runs the held tasks ahead of the event loop, and returns the most bytes that they declared. */
+  private long runHeldReads() {
+    long peakBytes = 0;
+    while (!server.heldCatchUpTasks.isEmpty()) {
+      while (!server.heldCatchUpTasks.isEmpty()) {
+        server.heldCatchUpTasks.remove().run();
+      }
+      peakBytes = Math.max(peakBytes, server.core.getReadBytesInFlight());
       server.runDueTasks();
     }
-    return readCount;
+    return peakBytes;
   }
 
   private void releaseReads() {
-    runHeldReads();
+    assertThat(runHeldReads()).isBetween(1L, MAX_READ_BYTES);
     server.heldCatchUpTasks = null;
   }
 

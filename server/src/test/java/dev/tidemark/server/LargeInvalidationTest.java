@@ -21,7 +21,7 @@ class LargeInvalidationTest {
   /** With the smaller tail, the record comes from the change log. */
   @ParameterizedTest
   @ValueSource(ints = {64 << 10, 4 << 20})
-  void cursorsAtDifferentTidsSendOneArrayAndNoPongPassesIt(int changeTailBytes) {
+  void cursorsAtDifferentTidsSendItInPartsAndNoPongPassesIt(int changeTailBytes) {
     ScriptedServer server = new ScriptedServer(1 << 30, changeTailBytes);
     Client writer = server.connect();
     Client reader = server.connect();
@@ -44,7 +44,8 @@ class LargeInvalidationTest {
     server.scheduler.runFor(Duration.ofMillis(100));
 
     assertThat(reader.received).anyMatch(Pong.class::isInstance);
-    assertThat(findRecords(reader, largeTid)).isSameAs(findRecords(writer, largeTid));
+    assertThat(findRecords(reader, largeTid)).isEqualTo(findRecords(writer, largeTid));
+    assertThat(reader.maxPartBytes).isBetween(1, findRecords(reader, largeTid).length - 1);
   }
 
   private static byte[] findRecords(Client client, long lastTid) {

@@ -6,13 +6,19 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.stream.OutgoingTransfer;
+import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -26,6 +32,7 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.Role;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -218,12 +225,21 @@ final class ScriptedServer {
   }
 
   /** A connection that records what the server sends. */
+  final WindowPool windowPool = WindowPool.createForHeap(256 << 20);
+
   final class Client implements Connection {
     final List<Message> received = new ArrayList<>();
     private final Map<Long, Message> replies = new HashMap<>();
     private final ConnectionHandler handler = core.accept(this);
     private final Role role;
     private long lastRequestId;
+    private final WindowPool.Account account = windowPool.openAccount(this::close);
+
+    /** The ordered messages that wait behind a transfer; null without one. */
+    private List<Runnable> heldMessages;
+
+    int maxPartBytes;
+    int cancelledTransferCount;
     private boolean writable = true;
     private boolean closed;
     long watermark;
@@ -310,6 +326,10 @@ final class ScriptedServer {
       if (closed) {
         return;
       }
+      if (heldMessages != null && Lane.findLane(message) == Lane.ORDERED) {
+        heldMessages.add(() -> send(requestId, message));
+        return;
+      }
       switch (message) {
         case Welcome welcome -> watermark = welcome.position().tid();
         case Invalidations batch -> {
@@ -346,8 +366,69 @@ final class ScriptedServer {
     }
 
     @Override
-    public boolean isWritable() {
+    public boolean isWritable(Lane lane) {
       return writable;
+    }
+
+    @Override
+    public int getCredit(Lane lane) {
+      return writable ? 2 * getFrameBytes() : 0;
+    }
+
+    @Override
+    public WindowPool getWindowPool() {
+      return windowPool;
+    }
+
+    @Override
+    public void setHandlerBytes(long byteCount) {
+      account.setCharge(byteCount, 0);
+    }
+
+    @Override
+    public void sendEncoded(long requestId, ByteBuffer encoding, Runnable onReleased) {
+      throw new AssertionError("A session forwards nothing");
+    }
+
+    @Override
+    public OutgoingTransfer openTransfer(long requestId, Message header, int arrayBytes) {
+      ByteBuffer array = ByteBuffer.allocate(arrayBytes);
+      boolean ordered = Lane.findLane(header) == Lane.ORDERED;
+      heldMessages = ordered ? new ArrayList<>() : heldMessages;
+      return new OutgoingTransfer() {
+        @Override
+        public boolean needsPart() {
+          return writable;
+        }
+
+        @Override
+        public void writePart(ByteBuffer part) {
+          maxPartBytes = Math.max(maxPartBytes, part.remaining());
+          if (!array.put(part).hasRemaining()) {
+            List<Runnable> later = ordered ? heldMessages : List.of();
+            heldMessages = ordered ? null : heldMessages;
+            send(requestId, fillHeader(header, array.array()));
+            later.forEach(Runnable::run);
+          }
+        }
+
+        @Override
+        public void cancel() {
+          cancelledTransferCount++;
+        }
+      };
+    }
+
+    private static Message fillHeader(Message header, byte[] array) {
+      return switch (header) {
+        case Invalidations batch -> new Invalidations(batch.previousTid(), batch.lastTid(), array);
+        case Changes(Invalidations batch) -> new Changes((Invalidations) fillHeader(batch, array));
+        default -> {
+          Version version = ((Loaded) header).versions().getFirst();
+          yield new Loaded(
+              List.of(new Version(version.oid(), version.startTid(), version.endTid(), array)));
+        }
+      };
     }
 
     @Override
@@ -359,6 +440,7 @@ final class ScriptedServer {
     @Override
     public void close() {
       closed = true;
+      account.setCharge(0, 0);
       scheduler.execute(() -> handler.onClosed("closed"));
     }
   }

@@ -2,8 +2,8 @@ package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.wire.Frames;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -42,9 +42,10 @@ interface ChangeRecords {
     long[] lastTid = {afterTid};
     Visitor collector =
         (tid, _, bytes, offset, length, _) -> {
-          // A large record is a batch of its own, which connections share.
+          // A large record is a batch of its own, which connections read in parts.
           if (tid > maxTid
-              || (records.size() > 0 && records.size() + length > Frames.LARGE_FRAME_BYTES)) {
+              || (records.size() > 0
+                  && records.size() + length > InvalidationRecords.MAX_BATCH_BYTES)) {
             return false;
           }
           records.write(bytes, offset, length);

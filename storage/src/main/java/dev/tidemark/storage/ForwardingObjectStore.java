@@ -41,6 +41,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public @Nullable VersionPart loadPart(long oid, long snapshotTid, int offset, int maxBytes) {
+    return store.loadPart(oid, snapshotTid, offset, maxBytes);
+  }
+
+  @Override
   public long getCurrentTid(long oid) {
     return store.getCurrentTid(oid);
   }

@@ -32,6 +32,14 @@ public interface StoreReader {
   @Nullable Version loadIfResident(long oid, long snapshotTid);
 
   /**
+   * Like {@link #load}, but reads only up to {@code maxBytes} from {@code offset} of the envelope.
+   * Returns null if only {@link #load} can answer: for an absent, patched or unreadable version.
+   */
+  default @Nullable VersionPart loadPart(long oid, long snapshotTid, int offset, int maxBytes) {
+    return VersionPart.slice(load(oid, snapshotTid), offset, maxBytes);
+  }
+
+  /**
    * Returns the TID of the object's last write, negated if that was a delete, or 0 if the object
    * never existed. The TID of a delete is kept forever.
    */

@@ -1,6 +1,5 @@
 package dev.tidemark.testkit;
 
-import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Conflict;
@@ -8,11 +7,13 @@ import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.stream.ReassemblingSink;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
-import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.ForwardingConnection;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -104,6 +105,14 @@ final class FaultInjector implements TidemarkServer.Interceptor {
       }
     }
 
+    /** While a fault is pending, an upload is reassembled here, so that the fault applies to it. */
+    @Override
+    public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+      return faults.isEmpty() && !refusingConnections
+          ? core.openSink(requestId, type, totalBytes)
+          : new ReassemblingSink(message -> onMessage(requestId, message));
+    }
+
     @Override
     public void onReadComplete() {
       core.onReadComplete();
@@ -138,7 +147,7 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
   }
 
-  private static final class InterceptedConnection implements Connection {
+  private static final class InterceptedConnection extends ForwardingConnection {
     private final Connection delegate;
     private final Set<Long> hiddenReplyIds = new HashSet<>();
 
@@ -152,48 +161,8 @@ final class FaultInjector implements TidemarkServer.Interceptor {
     }
 
     @Override
-    public Scheduler getScheduler() {
-      return delegate.getScheduler();
-    }
-
-    @Override
-    public String getRemoteAddress() {
-      return delegate.getRemoteAddress();
-    }
-
-    @Override
-    public Role getRemoteRole() {
-      return delegate.getRemoteRole();
-    }
-
-    @Override
-    public void flush() {
-      delegate.flush();
-    }
-
-    @Override
-    public boolean isWritable() {
-      return delegate.isWritable();
-    }
-
-    @Override
-    public boolean isOrderedWritable() {
-      return delegate.isOrderedWritable();
-    }
-
-    @Override
-    public long getUnsentBytes() {
-      return delegate.getUnsentBytes();
-    }
-
-    @Override
-    public void setReading(boolean reading) {
-      delegate.setReading(reading);
-    }
-
-    @Override
-    public void close() {
-      delegate.close();
+    protected Connection getDelegate() {
+      return delegate;
     }
   }
 

@@ -14,10 +14,11 @@ import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.protocol.wire.FrameReader;
+import dev.tidemark.protocol.stream.FlowLimits;
+import dev.tidemark.protocol.stream.Multiplexer;
+import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.protocol.wire.BufferCache;
 import dev.tidemark.protocol.wire.FrameWriter;
-import dev.tidemark.protocol.wire.Frames;
-import dev.tidemark.protocol.wire.ReassemblyBudget;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
@@ -33,8 +34,10 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -159,6 +162,8 @@ class HeapBudgetsTest {
     try (ControlClient client =
         ControlClient.connect(cluster.getServers(), readerCredentials, TIMEOUT)) {
       assertThatThrownBy(() -> client.runCommand("status", new byte[20 << 20]))
+          .hasMessageContaining("the limit is 131072");
+      assertThatThrownBy(() -> client.runCommand("status", new byte[100_000]))
           .hasMessageContaining("the limit is 32768");
     }
   }
@@ -259,9 +264,16 @@ class HeapBudgetsTest {
   private final class Reader {
     final SSLSocket socket;
     private final DataInputStream input;
-    private final FrameWriter writer = new FrameWriter();
-    private final FrameReader reader =
-        new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(Long.MAX_VALUE));
+    private final FrameWriter writer = new FrameWriter(new BufferCache());
+    private final Queue<Message> messages = new ArrayDeque<>();
+    private final Multiplexer multiplexer =
+        new Multiplexer(
+            FlowLimits.OUTGOING,
+            WindowPool.createUnlimited(),
+            writer,
+            (_, message) -> messages.add(message),
+            Runnable::run,
+            System::nanoTime);
 
     Reader() throws IOException {
       Socket plain = openSocket();
@@ -275,13 +287,13 @@ class HeapBudgetsTest {
       byte[] preamble = writer.takeBytes();
       socket.getOutputStream().write(preamble);
       assertThat(input.readNBytes(preamble.length)).isEqualTo(preamble);
-      writer.write(0, new Hello("reader", null));
+      multiplexer.send(0, new Hello("reader", null));
       socket.getOutputStream().write(writer.takeBytes());
       assertThat(readMessage()).isInstanceOf(Welcome.class);
     }
 
     Message call(Message request) throws IOException {
-      writer.write(1, request);
+      multiplexer.send(1, request);
       socket.getOutputStream().write(writer.takeBytes());
       return readMessage();
     }
@@ -291,7 +303,10 @@ class HeapBudgetsTest {
         int length = input.readInt();
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(0, length);
         input.readFully(frame.array(), Integer.BYTES, length);
-        Message message = reader.read(frame);
+        multiplexer.receiveFrame(frame);
+        multiplexer.writeCredit();
+        socket.getOutputStream().write(writer.takeBytes());
+        Message message = messages.poll();
         if (message != null && !(message instanceof KeepAlive || message instanceof Degraded)) {
           return message;
         }

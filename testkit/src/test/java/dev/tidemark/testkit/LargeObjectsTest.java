@@ -68,7 +68,7 @@ class LargeObjectsTest {
         assertThat(client.<byte[]>read(transaction -> transaction.load(smallOid))).hasSize(1);
       }
 
-      // These readers hold the whole shared budget, until the server disconnects them.
+      // Readers that have stopped delay no other reader of a large object.
       try (SocketTransport transport = new SocketTransport("stopped-readers", 1);
           TidemarkClient waitingClient =
               TidemarkClient.builder()

@@ -7,13 +7,18 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Load;
+import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.protocol.wire.BufferCache;
+import dev.tidemark.protocol.wire.EncodedMessage;
 import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
@@ -119,18 +124,22 @@ class MisbehavingClientsTest {
 
   @Test
   void manyUnfinishedUploadsShareOneBudget() throws IOException {
-    AdminRequest request = new AdminRequest("status", new byte[2 << 20]);
+    Message request = new Reserve(1, new long[1 << 14]);
 
     for (int index = 0; index < 400; index++) {
       FrameWriter writer = createWriter();
-      writer.write(1, request);
-      for (int chunk = 0; chunk < (index < 40 ? 31 : 15); chunk++) {
-        writer.writeChunk();
+      for (int transferId = 1; transferId <= 15; transferId++) {
+        writer.writeBegin(
+            transferId,
+            transferId,
+            Lane.BULK,
+            EncodedMessage.encode(request),
+            Frames.MAX_PAYLOAD_BYTES);
       }
       try {
         sendFrames(writer, openSocket().getOutputStream());
       } catch (IOException _) {
-        // The server closes a connection that finds the budget used up.
+        // The server closes the connections that keep its memory full.
       }
     }
 
@@ -143,7 +152,8 @@ class MisbehavingClientsTest {
     FrameWriter writer = createWriter();
     // The replies would take 1 GB.
     for (int requestId = 1; requestId <= 2_000; requestId++) {
-      writer.write(requestId, new Load(goodClient.getLastTid(), new long[] {oid}));
+      writer.tryWriteMessage(
+          requestId, new Load(goodClient.getLastTid(), new long[] {oid}), Frames.MAX_PAYLOAD_BYTES);
     }
     Socket socket = openSocket();
     sendFrames(writer, socket.getOutputStream());
@@ -160,8 +170,8 @@ class MisbehavingClientsTest {
   }
 
   private static FrameWriter createWriter() {
-    FrameWriter writer = new FrameWriter();
-    writer.write(0, new ControlHello("misbehaving", null));
+    FrameWriter writer = new FrameWriter(new BufferCache());
+    writer.tryWriteMessage(0, new ControlHello("misbehaving", null), Frames.MAX_PAYLOAD_BYTES);
     return writer;
   }
 

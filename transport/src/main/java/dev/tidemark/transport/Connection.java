@@ -2,10 +2,18 @@ package dev.tidemark.transport;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.stream.OutgoingTransfer;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.tls.Role;
+import java.nio.ByteBuffer;
 
-/** One ordered, bidirectional message stream, confined to its {@link #getScheduler() scheduler}. */
+/**
+ * One bidirectional stream of messages in two {@link Lane}s, confined to its {@link #getScheduler()
+ * scheduler}. Sending never blocks or fails: a message without credit waits in the connection, so a
+ * sender of many asks {@link #isWritable} first.
+ */
 public interface Connection {
   Scheduler getScheduler();
 
@@ -17,29 +25,58 @@ public interface Connection {
   /** Buffers a message until {@link #flush}. Does nothing on a closed connection. */
   void send(long requestId, Message message);
 
-  void flush();
+  /**
+   * Sends the remaining bytes of {@code encoding}, which are a {@link Message.Bulk} message.
+   *
+   * @param onReleased runs on the scheduler, perhaps within this call, once {@code encoding} has
+   *     been sent or dropped
+   */
+  void sendEncoded(long requestId, ByteBuffer encoding, Runnable onReleased);
 
   /**
-   * Returns whether the unsent bytes, chunked messages included, are below the buffer's limit. The
-   * limit is lower while a server's connections are short of memory.
+   * Starts to send {@code header}, whose last field is an empty array, with {@code arrayBytes} in
+   * that array. In the ordered lane, later messages wait for its last part.
    */
-  boolean isWritable();
+  OutgoingTransfer openTransfer(long requestId, Message header, int arrayBytes);
 
   /**
-   * Like {@link #isWritable}, but a large {@link Message.Bulk} message does not make it false, so
-   * that invalidations and pongs pass it. If it is false, {@link ConnectionHandler#onWritable}
-   * follows.
+   * Drops the bulk message with {@code requestId} if it exceeds a frame and its last chunk is
+   * unsent, and returns whether it did. The arrival of a {@link Message.Refused} does the same.
    */
-  default boolean isOrderedWritable() {
-    return isWritable();
-  }
-
-  /** Returns whether a part of a frame above {@link Frames#LARGE_FRAME_BYTES} has arrived. */
-  default boolean isReceivingLargeFrame() {
+  default boolean cancelTransfer(long requestId) {
     return false;
   }
 
-  /** Returns the bytes that the socket has not accepted yet, chunked messages included. */
+  void flush();
+
+  /**
+   * Returns whether another message for {@code lane} would leave soon. If not, {@link
+   * ConnectionHandler#onWritable} follows.
+   */
+  boolean isWritable(Lane lane);
+
+  /** Returns how many bytes of {@code lane} the receiver has credit for. */
+  default int getCredit(Lane lane) {
+    return Integer.MAX_VALUE;
+  }
+
+  /** Returns the longest message that travels in one frame. */
+  default int getFrameBytes() {
+    return Frames.MAX_PAYLOAD_BYTES;
+  }
+
+  /** Returns the pool that this connection's memory is charged to. */
+  WindowPool getWindowPool();
+
+  /** Reports the heap that the handler holds for the remote end, such as its queued requests. */
+  default void setHandlerBytes(long byteCount) {}
+
+  /** Returns whether a message of the ordered lane has partly arrived. No pong can pass it. */
+  default boolean isReceivingOrderedTransfer() {
+    return false;
+  }
+
+  /** Returns the bytes of the messages that the socket has not accepted yet. */
   default long getUnsentBytes() {
     return 0;
   }
@@ -49,20 +86,15 @@ public interface Connection {
     return 0;
   }
 
-  /** Returns the chunks of large messages read so far, or 0 if they are not counted. */
-  default long getReceivedChunkCount() {
-    return 0;
-  }
-
   /** Returns the bytes that the socket has accepted so far, or 0 if they are not counted. */
   default long getSentBytes() {
     return 0;
   }
 
-  /** Reports the memory of the requests that wait for {@link #isWritable}. */
-  default void setQueuedRequestBytes(long byteCount) {}
-
-  /** Stops or resumes delivery of messages, and with it reading from the socket. */
+  /**
+   * Stops or resumes reading from the socket, for a connection that is not served yet. It is no
+   * means of flow control, because it also stops credit and pings.
+   */
   void setReading(boolean reading);
 
   /** Flushes what the socket accepts without waiting, and closes. No message is delivered after. */

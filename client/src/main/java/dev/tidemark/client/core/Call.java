@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Message.Refused;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is safe to repeat, with a single reply of type {@code R}. */
-final class Call<R extends Message> extends Operation<R> implements Link.ReplyHandler {
+final class Call<R extends Message> extends ReadOperation<R> implements Link.ReplyHandler {
   private final Message request;
   private final Class<R> replyType;
   private final @Nullable Generation generation;

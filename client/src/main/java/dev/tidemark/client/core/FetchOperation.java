@@ -9,7 +9,7 @@ import dev.tidemark.protocol.Version;
 import java.util.List;
 
 /** Sends a {@link Fetch}, and installs the versions of its reply (I7). It is safe to repeat. */
-final class FetchOperation extends Operation<Fetched> {
+final class FetchOperation extends ReadOperation<Fetched> {
   /** What a fetch counts toward the server's limit on queued OIDs. */
   private static final int EQUIVALENT_OID_COUNT = 64;
 
@@ -29,13 +29,14 @@ final class FetchOperation extends Operation<Fetched> {
     if (failIfEnded(point.generation())) {
       return;
     }
-    link.foregroundReads.runWhenFree(this, EQUIVALENT_OID_COUNT, () -> sendRequest(link));
+    link.reads.runWhenFree(this, false, EQUIVALENT_OID_COUNT, () -> sendRequest(link));
   }
 
   private void sendRequest(Link link) {
     session.counters.readRequests.increment();
-    link.foregroundReads.sendRequest(
+    link.reads.sendRequest(
         request,
+        false,
         EQUIVALENT_OID_COUNT,
         new Link.ReplyHandler() {
           @Override

@@ -114,10 +114,10 @@ final class Heartbeat {
   }
 
   /**
-   * No pong can pass a large frame, and a reconnection would start it again. The silence timeout
-   * still applies.
+   * No pong can pass a large invalidation, and a reconnection would start it again. The silence
+   * timeout still applies.
    */
-  void recordLargeFrameProgress() {
+  void recordOrderedTransferProgress() {
     noProgressNanos = 0;
   }
 

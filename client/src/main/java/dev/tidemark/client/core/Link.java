@@ -26,11 +26,7 @@ final class Link {
   final PendingFills fills = new PendingFills();
   final LockWaits lockWaits;
 
-  /** For the first request of each read that has a waiting caller. */
-  final ReadWindow foregroundReads = new ReadWindow(this, 640);
-
-  /** For prefetches and the further requests of large loads, which so delay no other read. */
-  final ReadWindow bulkReads = new ReadWindow(this, 128);
+  final ReadScheduler reads = new ReadScheduler(this);
 
   private final Long2ObjectLinkedOpenHashMap<ReplyHandler> requests =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -38,10 +34,12 @@ final class Link {
   private final Session session;
   private final Connection connection;
   private long lastRequestId;
-  private long receivedChunkCount;
 
-  /** The lowest ID among the requests that got a bulk reply since {@link #countReadWait}. */
-  private long minAnsweredRequestId = TransferWait.NO_REPLY;
+  /** The lowest ID among the requests that got a part of a bulk reply since the last tick. */
+  private long minProgressRequestId = Long.MAX_VALUE;
+
+  /** Whether the last such part left its reply incomplete. */
+  private boolean receivingReply;
 
   private boolean flushNeeded;
 
@@ -101,8 +99,8 @@ final class Link {
     return connection.getReceivedBytes();
   }
 
-  boolean isReceivingLargeFrame() {
-    return connection.isReceivingLargeFrame();
+  boolean isReceivingOrderedTransfer() {
+    return connection.isReceivingOrderedTransfer();
   }
 
   long getSentBytes() {
@@ -117,36 +115,30 @@ final class Link {
   void deliverReply(long requestId, Message reply) {
     ReplyHandler handler = requests.get(requestId);
     if (handler != null && reply instanceof Message.Bulk) {
-      minAnsweredRequestId = Math.min(minAnsweredRequestId, requestId);
+      minProgressRequestId = Math.min(minProgressRequestId, requestId);
+      receivingReply = false;
     }
     if (handler != null && handler.onReply(reply)) {
       requests.remove(requestId);
     }
   }
 
-  void sendQueuedReads() {
-    foregroundReads.sendQueued();
-    bulkReads.sendQueued();
+  void recordChunk(long requestId) {
+    minProgressRequestId = Math.min(minProgressRequestId, requestId);
+    receivingReply = true;
   }
 
-  /** Counts a tick toward the wait of the open reads, unless a large reply is arriving. */
-  void countReadWait(long tickNanos) {
-    if (receivedChunkCount == connection.getReceivedChunkCount()) {
-      foregroundReads.countWait(tickNanos);
-      bulkReads.countWait(tickNanos);
-    }
-    receivedChunkCount = connection.getReceivedChunkCount();
-    minAnsweredRequestId = TransferWait.NO_REPLY;
+  /** Returns whether a request up to {@code requestId} has made progress since the last tick. */
+  boolean hasProgressUpTo(long requestId) {
+    return minProgressRequestId <= requestId;
   }
 
-  /** Returns whether a part of a message arrived since {@link #countReadWait}. */
-  boolean hasReceivedPartialReply() {
-    return receivedChunkCount != connection.getReceivedChunkCount()
-        || session.heartbeat.isReceivingPartialMessage();
+  void clearProgress() {
+    minProgressRequestId = Long.MAX_VALUE;
   }
 
-  long getMinAnsweredRequestId() {
-    return minAnsweredRequestId;
+  boolean isReceivingReply() {
+    return receivingReply;
   }
 
   long getLastRequestId() {
@@ -168,15 +160,6 @@ final class Link {
         && lockWaits.hasRequestOlderThan(ageNanos);
   }
 
-  long getMaxReadWaitNanos() {
-    return Math.max(foregroundReads.getMaxWaitNanos(), bulkReads.getMaxWaitNanos());
-  }
-
-  void extendReadDeadlines() {
-    foregroundReads.extendDeadlines();
-    bulkReads.extendDeadlines();
-  }
-
   void flush() {
     if (flushNeeded) {
       flushNeeded = false;
@@ -194,7 +177,6 @@ final class Link {
     while (!requests.isEmpty()) {
       requests.removeFirst().onLinkLost();
     }
-    foregroundReads.restartQueued();
-    bulkReads.restartQueued();
+    reads.restartQueued();
   }
 }

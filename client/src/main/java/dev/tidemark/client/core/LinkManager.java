@@ -137,7 +137,7 @@ final class LinkManager {
   /** Sends what is queued, or moves to a better server. */
   void flush() {
     if (state instanceof Serving(Link link)) {
-      link.sendQueuedReads();
+      link.reads.sendQueued();
     }
     if (state instanceof Linked linked) {
       String address = rebalancer.takeTarget(linked.link());
@@ -165,10 +165,8 @@ final class LinkManager {
       checkHeartbeat(linked.link(), nowNanos);
     }
     if (state instanceof Serving(Link link)) {
-      session.operations.postponeReadDeadlines(
-          link, lease.findGeneration() == null ? 0 : heartbeat.getTickNanos());
-      link.extendReadDeadlines();
-      link.countReadWait(heartbeat.isReceivingPartialMessage() ? 0 : heartbeat.getTickNanos());
+      session.operations.listReads().forEach(read -> read.onTick(link, heartbeat.getTickNanos()));
+      link.clearProgress();
     }
     if (state instanceof Linked linked) {
       rebalancer.checkResponsiveness(linked.link());
@@ -228,7 +226,7 @@ final class LinkManager {
     session.oidPool.clear();
     rebalancer.cancelAttempt();
     link.close();
-    session.operations.countDiscardedTransfer(link);
+    session.operations.listReads().forEach(read -> read.onLinkLost(link));
     scheduleConnect();
   }
 
@@ -288,8 +286,8 @@ final class LinkManager {
 
   private void checkHeartbeat(Link link, long nowNanos) {
     heartbeat.recordTraffic(link.getReceivedBytes(), link.getSentBytes());
-    if (link.isReceivingLargeFrame()) {
-      heartbeat.recordLargeFrameProgress();
+    if (link.isReceivingOrderedTransfer() && heartbeat.isReceivingPartialMessage()) {
+      heartbeat.recordOrderedTransferProgress();
     }
     int timeoutFactor = timeoutFactors.getOrDefault(link.address, 1);
     // Leaving the only server gains nothing unless the connection itself has failed.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the missing elements of {@code versions}, joining requests that are already in flight.
  */
-final class LoadOperation extends Operation<Version[]> {
+final class LoadOperation extends ReadOperation<Version[]> {
   private final SnapshotPoint point;
   private final long[] oids;
   private final @Nullable Version[] versions;
@@ -54,19 +54,19 @@ final class LoadOperation extends Operation<Version[]> {
     if (failIfEnded(point.generation())) {
       return;
     }
-    link.foregroundReads.removeQueued(this);
-    link.bulkReads.removeQueued(this);
-    queueRequest(link, prefetch ? link.bulkReads : link.foregroundReads, 0);
+    link.reads.removeQueued(this);
+    queueRequest(link, prefetch, 0);
   }
 
-  private void queueRequest(Link link, ReadWindow window, int startIndex) {
+  private void queueRequest(Link link, boolean background, int startIndex) {
     int oidCount =
         Math.min(Math.min(missingCount, oids.length - startIndex), Limits.MAX_REQUEST_OIDS);
-    window.runWhenFree(this, oidCount, () -> sendRequest(link, window, startIndex));
+    link.reads.runWhenFree(
+        this, background, oidCount, () -> sendRequest(link, background, startIndex));
   }
 
   /** Requests the next missing elements from {@code startIndex} on, and queues the rest. */
-  private void sendRequest(Link link, ReadWindow window, int startIndex) {
+  private void sendRequest(Link link, boolean background, int startIndex) {
     LoadRequest request = new LoadRequest(session, link, this, point.tid());
     int index = startIndex;
     for (int oidCount = 0; index < oids.length; index++) {
@@ -77,9 +77,9 @@ final class LoadOperation extends Operation<Version[]> {
         request.addOrJoin(oids[index], index, true);
       }
     }
-    request.send(window);
+    request.send(background);
     if (index < oids.length) {
-      queueRequest(link, link.bulkReads, index);
+      queueRequest(link, true, index);
     }
   }
 
@@ -92,12 +92,12 @@ final class LoadOperation extends Operation<Version[]> {
     if (version.startTid() > point.tid() || version.endTid() <= point.tid()) {
       LoadRequest request = new LoadRequest(session, link, this, point.tid());
       request.addOrJoin(oids[index], index, false);
-      request.send(link.foregroundReads);
+      request.send(false);
       return;
     }
     versions[index] = limit.admitVersion(version);
     if (--missingCount > 0) {
-      ReadWindow.renewDeadline(this);
+      renewDeadline();
     } else if (!failIfEnded(point.generation())) {
       complete(versions);
     }

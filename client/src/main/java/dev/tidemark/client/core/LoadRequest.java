@@ -9,7 +9,6 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,9 +33,6 @@ final class LoadRequest implements Link.ReplyHandler {
   private final LoadOperation owner;
   private final long snapshotTid;
   private final List<LoadFill> fills = new ArrayList<>(1);
-
-  /** The other operations that wait for one of its OIDs; null if there is none. */
-  private @Nullable Set<LoadOperation> joinedOperations;
 
   private int answeredCount;
 
@@ -67,27 +63,18 @@ final class LoadRequest implements Link.ReplyHandler {
       target = new LoadFill(oid, this);
       fills.add(target);
       link.fills.register(target);
-    } else if (target.request.owner != owner) {
-      target.request.addJoinedOperation(owner);
     }
     target.waiters = new Waiter(owner, index, target.waiters);
   }
 
-  private void addJoinedOperation(LoadOperation operation) {
-    if (joinedOperations == null) {
-      joinedOperations = new HashSet<>();
-    }
-    joinedOperations.add(operation);
-  }
-
-  void send(ReadWindow window) {
+  void send(boolean background) {
     if (!fills.isEmpty()) {
       long[] oids = new long[fills.size()];
       for (int index = 0; index < oids.length; index++) {
         oids[index] = fills.get(index).oid;
       }
       session.counters.readRequests.increment();
-      window.sendRequest(new Load(snapshotTid, oids), oids.length, this);
+      link.reads.sendRequest(new Load(snapshotTid, oids), background, oids.length, this);
     }
   }
 
@@ -96,11 +83,6 @@ final class LoadRequest implements Link.ReplyHandler {
     if (reply instanceof Loaded loaded) {
       for (Version version : loaded.versions()) {
         acceptVersion(version);
-      }
-      if (joinedOperations != null) {
-        // Their OIDs may come last, and the server is making progress toward them.
-        joinedOperations.removeIf(operation -> operation.result.isDone());
-        joinedOperations.forEach(ReadWindow::renewDeadline);
       }
       return answeredCount == fills.size();
     }

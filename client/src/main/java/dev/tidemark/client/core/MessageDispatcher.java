@@ -56,6 +56,15 @@ final class MessageDispatcher implements ConnectionHandler {
   }
 
   @Override
+  public void onChunk(long requestId) {
+    if (requestId != 0) {
+      link.recordChunk(requestId);
+    } else if (session.isCurrent(link)) {
+      session.heartbeat.recordOrderedTransferProgress();
+    }
+  }
+
+  @Override
   public void onReadComplete() {
     session.flush();
   }

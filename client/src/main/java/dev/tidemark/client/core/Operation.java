@@ -20,7 +20,7 @@ abstract class Operation<T> {
 
   final Session session;
   final CompletableFuture<T> result;
-  final TransferWait transferWait = new TransferWait();
+
   long deadlineNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private boolean retryScheduled;

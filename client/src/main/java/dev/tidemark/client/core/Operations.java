@@ -1,6 +1,7 @@
 package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.Message.Refused;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -81,39 +82,14 @@ final class Operations {
     }
   }
 
-  /** Returns the unfinished operations that a reconnection repeats from their beginning. */
-  List<Operation<?>> listReads() {
-    return unfinished.stream()
-        .filter(
-            operation ->
-                operation instanceof LoadOperation
-                    || operation instanceof FetchOperation
-                    || operation instanceof Call)
-        .toList();
-  }
-
-  /** Excludes {@code tickNanos} from the timeouts of the reads that waited for a transfer. */
-  void postponeReadDeadlines(Link link, long tickNanos) {
-    for (Operation<?> read : listReads()) {
-      read.deadlineNanos +=
-          read.transferWait.recordTick(
-              tickNanos,
-              link.hasReceivedPartialReply(),
-              link.getMinAnsweredRequestId(),
-              link.getLastRequestId());
-    }
-  }
-
-  /** Counts the transfer that ends with {@code link}, so that no read repeats it indefinitely. */
-  void countDiscardedTransfer(Link link) {
-    for (Operation<?> read : listReads()) {
-      long countedNanos = read.transferWait.recordLinkLoss(link.getMinAnsweredRequestId());
-      read.deadlineNanos -= countedNanos;
-      if (countedNanos > 0 && link.getNanos() - read.deadlineNanos >= 0) {
-        // A reconnection before the next tick would start the transfer again.
-        read.onDeadline();
+  List<ReadOperation<?>> listReads() {
+    List<ReadOperation<?>> reads = new ArrayList<>();
+    for (Operation<?> operation : unfinished) {
+      if (operation instanceof ReadOperation<?> read) {
+        reads.add(read);
       }
     }
+    return reads;
   }
 
   void expire(long nowNanos) {

@@ -59,7 +59,10 @@ final class Rebalancer {
    * The unfinished reads that the last such move restarted. The next one waits for them, so a read
    * is restarted, and its deadline renewed, at most once.
    */
-  private final List<Operation<?>> restartedReads = new ArrayList<>();
+  private final List<ReadOperation<?>> restartedReads = new ArrayList<>();
+
+  /** The loads and fetches that were stalled at the last tick. */
+  private final List<ReadOperation<?>> overdueReads = new ArrayList<>();
 
   Rebalancer(Session session, ServerSelector servers, ClusterBinding binding, Connector connector) {
     this.session = session;
@@ -94,7 +97,8 @@ final class Rebalancer {
   }
 
   private boolean hasOverdueRead(Link link) {
-    return link.getMaxReadWaitNanos() >= MAX_READ_WAIT_NANOS
+    return overdueReads.stream()
+            .anyMatch(read -> !read.result.isDone() && read.getStalledNanos() > 0)
         && allowsReadFailover()
         // A move discards the upload, and its commit may have no time left to repeat it.
         && !link.hasUploadOlderThan(MAX_READ_WAIT_NANOS);
@@ -116,6 +120,13 @@ final class Rebalancer {
    */
   void checkResponsiveness(Link link) {
     restartedReads.removeIf(read -> read.result.isDone());
+    overdueReads.clear();
+    for (ReadOperation<?> read : session.operations.listReads()) {
+      // A call may wait for the primary or for a peer, which another server would too.
+      if (!(read instanceof Call) && read.getStalledNanos() >= MAX_READ_WAIT_NANOS) {
+        overdueReads.add(read);
+      }
+    }
     boolean serving = session.isServing();
     boolean urgent = serving ? isDegraded(link) || hasOverdueRead(link) : isHandshakeOverdue();
     if (!urgent && !(serving && session.heartbeat.isServerUnresponsive())) {
@@ -144,7 +155,7 @@ final class Rebalancer {
     if (hasOverdueRead(link)) {
       nextReadFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
       restartedReads.addAll(session.operations.listReads());
-      restartedReads.forEach(ReadWindow::renewDeadline);
+      restartedReads.forEach(ReadOperation::renewDeadline);
       return probe.address;
     }
     if (isDegraded(link)) {

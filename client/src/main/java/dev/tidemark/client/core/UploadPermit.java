@@ -59,7 +59,7 @@ final class UploadPermit {
 
   /** Call it if the connection ends while the vote is unanswered. */
   void recordLostLink() {
-    minAnnouncedBytes = Frames.CHUNK_BYTES;
+    minAnnouncedBytes = Frames.MAX_PAYLOAD_BYTES;
   }
 
   /** Call it once the vote is answered or lost. */

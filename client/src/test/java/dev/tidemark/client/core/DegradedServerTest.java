@@ -157,8 +157,9 @@ class DegradedServerTest extends ScriptedSession {
   @Test
   void clientStaysWhileALargeReplyArrives() {
     var _ = begin().load(X);
+    long requestId = server.expect(Message.Load.class).id();
     for (int step = 0; step < 80; step++) {
-      server.pushChunk();
+      server.pushChunk(requestId);
       scheduler.advance(Duration.ofMillis(100));
       server.answerLastPing();
     }

@@ -67,7 +67,7 @@ class LeaseTest extends ScriptedSession {
   @Test
   void clientStaysWhileALargeFrameArrivesButNotAfterItStalls() {
     ScriptedConnection first = server;
-    first.receivingLargeFrame = true;
+    first.receivingOrderedTransfer = true;
     for (int step = 0; step < 60; step++) {
       first.receivedBytes += 50_000;
       scheduler.advance(Duration.ofMillis(500));

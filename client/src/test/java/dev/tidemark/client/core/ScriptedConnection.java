@@ -6,9 +6,13 @@ import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.stream.OutgoingTransfer;
+import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.Role;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,14 +29,13 @@ final class ScriptedConnection implements Connection {
   private final Deque<Request<Message>> received = new ArrayDeque<>();
   private Ping lastPing;
   private boolean closed;
-  private long receivedChunkCount;
 
   /** The connection's byte counters, which only the test advances. */
   long receivedBytes;
 
   long sentBytes;
   long unsentBytes;
-  boolean receivingLargeFrame;
+  boolean receivingOrderedTransfer;
 
   /** Runs after each message has been queued. */
   Runnable afterSend = () -> {};
@@ -87,14 +90,9 @@ final class ScriptedConnection implements Connection {
     deliver(request.id(), message);
   }
 
-  /** Counts a chunk of a large message that is not complete yet. */
-  void pushChunk() {
-    receivedChunkCount++;
-  }
-
-  @Override
-  public long getReceivedChunkCount() {
-    return receivedChunkCount;
+  /** Reports a chunk of a large message that is not complete yet. */
+  void pushChunk(long requestId) {
+    handler.onChunk(requestId);
   }
 
   @Override
@@ -113,8 +111,8 @@ final class ScriptedConnection implements Connection {
   }
 
   @Override
-  public boolean isReceivingLargeFrame() {
-    return receivingLargeFrame;
+  public boolean isReceivingOrderedTransfer() {
+    return receivingOrderedTransfer;
   }
 
   boolean isClosed() {
@@ -164,8 +162,23 @@ final class ScriptedConnection implements Connection {
   }
 
   @Override
-  public boolean isWritable() {
+  public boolean isWritable(Lane lane) {
     return true;
+  }
+
+  @Override
+  public WindowPool getWindowPool() {
+    throw new AssertionError("The client charges no pool");
+  }
+
+  @Override
+  public void sendEncoded(long requestId, ByteBuffer encoding, Runnable onReleased) {
+    throw new AssertionError("The client forwards nothing");
+  }
+
+  @Override
+  public OutgoingTransfer openTransfer(long requestId, Message header, int arrayBytes) {
+    throw new AssertionError("The client sends whole messages");
   }
 
   @Override

@@ -15,7 +15,7 @@ class FieldWriter {
   ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
 
   /** Returns the destination, with room for {@code byteCount} more bytes. */
-  final ByteBuffer reserveBytes(int byteCount) {
+  ByteBuffer reserveBytes(int byteCount) {
     if (buffer.remaining() < byteCount) {
       int capacity = Math.max(2 * buffer.capacity(), Math.addExact(buffer.position(), byteCount));
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());

@@ -2,117 +2,92 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Message;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Turns the incoming bytes of one connection into messages. Its memory follows the bytes that have
- * arrived, never a length that the remote end merely claims. Confined to the connection's thread.
- */
+/** Decodes {@link Frames}. It allocates only for bytes that have arrived. */
 public final class FrameReader {
-  private final int maxFrameBytes;
-  private final ReassemblyBudget budget;
-  private final List<Queue<byte[]>> lanes =
-      Stream.<Queue<byte[]>>generate(ArrayDeque::new).limit(Frames.LANE_COUNT).toList();
-  private long reassemblyBytes;
-  private long chunkCount;
-  private long requestId;
+  /** Receives frames. {@code frameBytes} is what a frame has taken of its lane's credit. */
+  public interface Visitor {
+    void visitMessage(long requestId, Message message, int frameBytes);
 
-  public FrameReader(int maxFrameBytes, ReassemblyBudget budget) {
-    this.maxFrameBytes = maxFrameBytes;
-    this.budget = budget;
+    /** Precedes {@link #visitChunk} with the first chunk, whose first byte is {@code typeByte}. */
+    void visitBegin(long requestId, int transferId, Lane lane, int totalBytes, byte typeByte);
+
+    void visitChunk(int transferId, byte[] chunk, int frameBytes);
+
+    void visitCancel(int transferId);
+
+    void visitWindow(int transferId, int endOffset);
+
+    void visitCreditRequest(Lane lane);
+
+    void visitCredit(Lane lane, boolean requested, long receivedBytes);
   }
+
+  private FrameReader() {}
 
   /**
-   * Consumes frames until a message is complete. Returns null if more input is needed.
+   * Consumes one frame of {@code input}. Returns false if it has not arrived completely.
    *
-   * @throws MalformedFrameException after which the reader must be discarded
+   * @throws MalformedFrameException after which the connection must be closed
    */
-  public @Nullable Message read(ByteBuffer input) {
-    while (input.remaining() >= Integer.BYTES) {
-      int length = input.getInt(input.position());
-      if (length < 0 || length > maxFrameBytes) {
-        throw new MalformedFrameException(
-            "Frame length "
-                + Integer.toUnsignedString(length)
-                + " exceeds the limit of "
-                + maxFrameBytes
-                + " bytes");
-      }
-      if (input.remaining() - Integer.BYTES < length) {
-        return null;
-      }
-      FieldReader fields = new FieldReader(input, input.getInt());
-      requestId = fields.getLong();
-      MessageType type = MessageDecoder.decodeType(fields);
-      Message message =
-          type == MessageType.CHUNK ? readChunk(fields) : MessageDecoder.decode(type, fields);
-      if (message != null) {
-        return message;
-      }
+  public static boolean readFrame(ByteBuffer input, Visitor visitor) {
+    if (input.remaining() < Integer.BYTES) {
+      return false;
     }
-    return null;
-  }
-
-  /** Returns the request ID of the message that {@link #read} returned last. */
-  public long getRequestId() {
-    return requestId;
-  }
-
-  public boolean isReassembling() {
-    return reassemblyBytes > 0;
-  }
-
-  public boolean isMemoryScarce() {
-    return budget.isUnderPressure();
-  }
-
-  /** Returns the number of chunks received, as a measure of progress. */
-  public long getChunkCount() {
-    return chunkCount;
-  }
-
-  /** Drops partly received messages. */
-  public void discard() {
-    lanes.forEach(Queue::clear);
-    releaseBytes(reassemblyBytes);
-  }
-
-  private @Nullable Message readChunk(FieldReader fields) {
-    int lane = fields.getUnsignedByte();
-    boolean last = fields.getBoolean();
-    int byteCount = fields.getRemainingBytes();
-    if (lane >= Frames.LANE_COUNT
-        || (last ? byteCount > Frames.CHUNK_BYTES : byteCount != Frames.CHUNK_BYTES)) {
-      throw new MalformedFrameException("Invalid chunk of " + byteCount + " bytes in lane " + lane);
-    }
-    if (reassemblyBytes + byteCount > Frames.MAX_MESSAGE_BYTES) {
+    int length = input.getInt(input.position());
+    int maxLength = Frames.MAX_FRAME_BYTES - Integer.BYTES;
+    if (length < 0 || length > maxLength) {
       throw new MalformedFrameException(
-          "Chunked messages exceed the limit of " + Frames.MAX_MESSAGE_BYTES + " bytes");
+          "Frame length %s exceeds the limit of %s bytes"
+              .formatted(Integer.toUnsignedString(length), maxLength));
     }
-    budget.acquire(byteCount, reassemblyBytes);
-    reassemblyBytes += byteCount;
-    chunkCount++;
-    Queue<byte[]> chunks = lanes.get(lane);
-    chunks.add(fields.readArray(byteCount));
-    if (!last) {
-      return null;
+    int frameBytes = Integer.BYTES + length;
+    if (input.remaining() < frameBytes) {
+      return false;
     }
-    FieldReader message = new FieldReader(chunks);
-    int messageBytes = message.getRemainingBytes();
-    try {
-      return MessageDecoder.decode(MessageDecoder.decodeType(message), message);
-    } finally {
-      chunks.clear();
-      releaseBytes(messageBytes);
+    FieldReader fields = new FieldReader(input, input.getInt());
+    long requestId = fields.getLong();
+    int type = length > Long.BYTES ? Byte.toUnsignedInt(input.get(input.position())) : 0;
+    if (type < Frames.BEGIN) {
+      Message message = MessageDecoder.decode(MessageDecoder.decodeType(fields), fields);
+      visitor.visitMessage(requestId, message, frameBytes);
+    } else {
+      readStreamFrame(requestId, fields, frameBytes, visitor);
+    }
+    return true;
+  }
+
+  private static void readStreamFrame(
+      long requestId, FieldReader fields, int frameBytes, Visitor visitor) {
+    int type = fields.getUnsignedByte();
+    switch (type) {
+      case Frames.BEGIN -> {
+        int transferId = fields.getInt();
+        Lane lane = readLane(fields);
+        int totalBytes = fields.getInt();
+        byte[] chunk = readChunk(fields);
+        visitor.visitBegin(requestId, transferId, lane, totalBytes, chunk[0]);
+        visitor.visitChunk(transferId, chunk, frameBytes);
+      }
+      case Frames.CHUNK -> visitor.visitChunk(fields.getInt(), readChunk(fields), frameBytes);
+      case Frames.CANCEL -> visitor.visitCancel(fields.getInt());
+      case Frames.WINDOW -> visitor.visitWindow(fields.getInt(), fields.getInt());
+      case Frames.CREDIT_REQUEST -> visitor.visitCreditRequest(readLane(fields));
+      case Frames.CREDIT ->
+          visitor.visitCredit(readLane(fields), fields.getBoolean(), fields.getLong());
+      default -> throw new MalformedFrameException("Unknown frame type " + type);
+    }
+    if (fields.getRemainingBytes() > 0) {
+      throw new MalformedFrameException(
+          "%s bytes follow the frame of type %s".formatted(fields.getRemainingBytes(), type));
     }
   }
 
-  private void releaseBytes(long byteCount) {
-    budget.release(byteCount);
-    reassemblyBytes -= byteCount;
+  private static Lane readLane(FieldReader fields) {
+    return fields.getEnum(Lane.values());
+  }
+
+  private static byte[] readChunk(FieldReader fields) {
+    return fields.readArray(Math.max(1, fields.getRemainingBytes()));
   }
 }

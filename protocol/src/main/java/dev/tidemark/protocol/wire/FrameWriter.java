@@ -1,160 +1,123 @@
 package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.Message.Bulk;
-import dev.tidemark.protocol.Message.Invalidations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Turns messages into the outgoing bytes of one connection. Consecutive frames share a buffer, so a
- * flush is one system call. Confined to the connection's thread.
+ * Encodes the outgoing {@link Frames} of one connection. Consecutive frames share a buffer, so a
+ * flush is one system call. Methods that append a frame which needs credit return its size.
+ * Confined to the connection's scheduler.
  */
 public final class FrameWriter {
-  /** A larger buffer is dropped when it is empty. A chunk beside some frames fits this size. */
-  private static final int MAX_RETAINED_BYTES = 192 << 10;
+  /** The result of {@link #tryWriteMessage} for a message that does not fit. */
+  public static final int TOO_LARGE = -1;
 
-  /** The sender of a larger message charges it to a budget of its own. */
-  private static final int MAX_COUNTED_MESSAGE_BYTES = 512 << 10;
-
-  private final FieldWriter fields = new FieldWriter();
-  private final @Nullable ChunkedMessage[] lanes = new ChunkedMessage[Frames.LANE_COUNT];
-  private final ArrayDeque<ChunkedMessage> waitingForLane = new ArrayDeque<>();
-  private long chunkedBytes;
-  private long countedMessageBytes;
-  private int nextLane;
+  private final BufferCache buffers;
+  private final BoundedWriter fields = new BoundedWriter();
+  private final ByteBuffer emptyBuffer = ByteBuffer.allocate(0);
 
   /** The bytes at the start of the buffer that have been sent. */
   private int sentBytes;
 
-  /** The unsent records of a large invalidation. Other connections send the same array. */
-  private @Nullable ByteBuffer sharedRecords;
-
-  /** The unsent bytes of the buffer that precede {@link #sharedRecords}. */
-  private int precedingBytes;
-
   /** Creates a writer whose first bytes are the preamble. */
-  public FrameWriter() {
+  public FrameWriter(BufferCache buffers) {
+    this.buffers = buffers;
     Preamble.write(fields.buffer);
   }
 
-  /**
-   * Appends a frame, or queues a large bulk message for {@link #writeChunk}. The records of a large
-   * invalidation are not copied, unless {@link #hasSharedArray} is already true.
-   */
-  public void write(long requestId, Message message) {
-    if (message instanceof Bulk bulk && MessageEncoder.estimateBytes(bulk) > Frames.CHUNK_BYTES) {
-      ChunkedMessage chunked = new ChunkedMessage(requestId, bulk);
-      waitingForLane.add(chunked);
-      chunkedBytes += chunked.getRemainingBytes();
-      countedMessageBytes += getCountedBytes(chunked);
-      return;
-    }
+  /** Appends {@code message} as one frame, unless its encoding exceeds {@code maxPayloadBytes}. */
+  public int tryWriteMessage(long requestId, Message message, int maxPayloadBytes) {
     int frameIndex = beginFrame(requestId);
-    if (message instanceof Invalidations batch
-        && batch.records().length > Frames.LARGE_FRAME_BYTES
-        && !hasSharedArray()) {
-      MessageEncoder.encodeInvalidationsHeader(batch, fields.putEnum(MessageType.INVALIDATIONS));
-      endFrame(frameIndex, batch.records().length);
-      precedingBytes = getBufferedBytes();
-      sharedRecords = ByteBuffer.wrap(batch.records());
-    } else {
-      MessageEncoder.encode(message, fields);
-      endFrame(frameIndex, 0);
+    if (fields.tryEncode(message, maxPayloadBytes)) {
+      return endFrame(frameIndex);
     }
+    fields.buffer.position(frameIndex);
+    return TOO_LARGE;
   }
 
-  /** Appends one chunk, taking the lanes in turn. Requires {@link #getChunkedBytes} above 0. */
-  public void writeChunk() {
-    int lane;
-    ChunkedMessage message;
-    do {
-      lane = nextLane;
-      nextLane = (lane + 1) % lanes.length;
-      message = lanes[lane] != null ? lanes[lane] : pollStartableMessage();
-    } while (message == null);
-    int byteCount = Math.min(Frames.CHUNK_BYTES, message.getRemainingBytes());
-    boolean last = byteCount == message.getRemainingBytes();
-    int frameIndex = beginFrame(message.requestId);
-    fields.putEnum(MessageType.CHUNK).putUnsignedByte(lane).putBoolean(last);
-    message.transferTo(fields.reserveBytes(byteCount), byteCount);
-    endFrame(frameIndex, 0);
-    chunkedBytes -= byteCount;
-    countedMessageBytes -= last ? getCountedBytes(message) : 0;
-    lanes[lane] = last ? null : message;
+  /** Appends the whole of {@code message} as one frame. */
+  public int writeMessage(long requestId, EncodedMessage message) {
+    return endFrame(beginFrame(requestId), message, message.getTotalBytes());
+  }
+
+  /** Takes back the frame that was just appended, for a later {@link #writeFrame}. */
+  public byte[] removeLastFrame(int frameBytes) {
+    byte[] frame = new byte[frameBytes];
+    int frameIndex = fields.buffer.position() - frameBytes;
+    fields.buffer.get(frameIndex, frame).position(frameIndex);
+    return frame;
+  }
+
+  public void writeFrame(byte[] frame) {
+    fields.appendArray(frame);
+  }
+
+  public int writeBegin(
+      long requestId, int transferId, Lane lane, EncodedMessage message, int byteCount) {
+    int frameIndex = beginFrame(requestId);
+    fields.putUnsignedByte(Frames.BEGIN).putInt(transferId).putEnum(lane);
+    fields.putInt(message.getTotalBytes());
+    return endFrame(frameIndex, message, byteCount);
+  }
+
+  public int writeChunk(long requestId, int transferId, EncodedMessage message, int byteCount) {
+    int frameIndex = beginFrame(requestId);
+    fields.putUnsignedByte(Frames.CHUNK).putInt(transferId);
+    return endFrame(frameIndex, message, byteCount);
+  }
+
+  public void writeCancel(int transferId) {
+    int frameIndex = beginFrame(0);
+    fields.putUnsignedByte(Frames.CANCEL).putInt(transferId);
+    endFrame(frameIndex);
+  }
+
+  public void writeWindow(int transferId, int endOffset) {
+    int frameIndex = beginFrame(0);
+    fields.putUnsignedByte(Frames.WINDOW).putInt(transferId).putInt(endOffset);
+    endFrame(frameIndex);
+  }
+
+  public void writeCreditRequest(Lane lane) {
+    int frameIndex = beginFrame(0);
+    fields.putUnsignedByte(Frames.CREDIT_REQUEST).putEnum(lane);
+    endFrame(frameIndex);
+  }
+
+  public void writeCredit(Lane lane, boolean requested, long receivedBytes) {
+    int frameIndex = beginFrame(0);
+    fields
+        .putUnsignedByte(Frames.CREDIT)
+        .putEnum(lane)
+        .putBoolean(requested)
+        .putLong(receivedBytes);
+    endFrame(frameIndex);
   }
 
   /** Returns the size of the frames that have not been sent. */
   public int getBufferedBytes() {
-    return fields.buffer.position()
-        - sentBytes
-        + (sharedRecords == null ? 0 : sharedRecords.remaining());
+    return fields.buffer.position() - sentBytes;
   }
 
-  public boolean hasSharedArray() {
-    return sharedRecords != null;
-  }
-
-  /** Returns the array that an unsent frame refers to, which {@link #getHeldBytes} excludes. */
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps the whole array.
-  public byte @Nullable [] getSharedArray() {
-    return sharedRecords == null ? null : sharedRecords.array();
-  }
-
-  /** Returns the bytes of large messages that are not framed yet. */
-  public long getChunkedBytes() {
-    return chunkedBytes;
-  }
-
-  /** Returns the size of the buffer and of the smaller chunked messages. */
-  public long getHeldBytes() {
-    return fields.buffer.capacity() + countedMessageBytes;
-  }
-
-  /** Shrinks the buffer to the unsent frames. */
-  public void trimBuffer() {
-    ByteBuffer unsent = ByteBuffers.trimBuffer(fields.buffer.flip().position(sentBytes));
-    fields.buffer = unsent.position(unsent.limit());
-    sentBytes = 0;
+  public int getHeldBytes() {
+    return fields.buffer.capacity();
   }
 
   /** Removes as many of the buffered bytes as {@code channel} accepts, and returns that number. */
   public int drainTo(WritableByteChannel channel) throws IOException {
-    int byteCount = 0;
-    ByteBuffer records = sharedRecords;
-    if (records != null) {
-      if (precedingBytes > 0) {
-        byteCount = drainBuffer(channel, precedingBytes);
-        precedingBytes -= byteCount;
-      }
-      if (precedingBytes == 0) {
-        byteCount += channel.write(records);
-      }
-      if (records.hasRemaining()) {
-        return byteCount;
-      }
-      sharedRecords = null;
-    }
-    return byteCount + drainBuffer(channel, getBufferedBytes());
-  }
-
-  private int drainBuffer(WritableByteChannel channel, int maxBytes) throws IOException {
     ByteBuffer buffer = fields.buffer;
     int endIndex = buffer.position();
     int byteCount;
     try {
-      byteCount = channel.write(buffer.limit(sentBytes + maxBytes).position(sentBytes));
+      byteCount = channel.write(buffer.limit(endIndex).position(sentBytes));
       sentBytes += byteCount;
     } finally {
       buffer.clear().position(endIndex);
     }
-    if (sentBytes == endIndex && buffer.capacity() > MAX_RETAINED_BYTES) {
-      fields.buffer = ByteBuffer.allocate(FieldWriter.INITIAL_BUFFER_BYTES);
-      sentBytes = 0;
+    if (sentBytes == endIndex) {
+      discardFrames();
     } else if (sentBytes >= endIndex - sentBytes) {
       buffer.flip().position(sentBytes).compact();
       sentBytes = 0;
@@ -164,47 +127,26 @@ public final class FrameWriter {
 
   /** Removes and returns all buffered bytes. */
   public byte[] takeBytes() {
-    byte[] bytes = new byte[getBufferedBytes()];
-    ByteBuffer destination = ByteBuffer.wrap(bytes);
-    ByteBuffer unsent = fields.buffer.flip().position(sentBytes);
-    if (sharedRecords != null) {
-      ByteBuffers.transferBytes(unsent, destination, precedingBytes);
-      destination.put(sharedRecords);
-      sharedRecords = null;
-    }
-    destination.put(unsent);
-    fields.buffer.clear();
-    sentBytes = 0;
+    byte[] bytes = removeLastFrame(getBufferedBytes());
+    discardFrames();
     return bytes;
   }
 
-  /** Drops everything unsent. */
-  public void discard() {
-    fields.buffer = ByteBuffer.allocate(0);
+  /** Shrinks the buffer to the unsent frames. */
+  public void trimBuffer() {
+    int unsentBytes = getBufferedBytes();
+    if (unsentBytes < fields.buffer.capacity()) {
+      ByteBuffer trimmed = unsentBytes == 0 ? emptyBuffer : ByteBuffer.allocate(unsentBytes);
+      trimmed.put(0, fields.buffer, sentBytes, unsentBytes).position(unsentBytes);
+      discardFrames();
+      fields.buffer = trimmed;
+    }
+  }
+
+  public void discardFrames() {
+    buffers.returnBuffer(fields.buffer);
+    fields.buffer = emptyBuffer;
     sentBytes = 0;
-    sharedRecords = null;
-    waitingForLane.clear();
-    Arrays.fill(lanes, null);
-    chunkedBytes = 0;
-    countedMessageBytes = 0;
-  }
-
-  private static int getCountedBytes(ChunkedMessage message) {
-    return message.totalBytes <= MAX_COUNTED_MESSAGE_BYTES ? message.totalBytes : 0;
-  }
-
-  /** Takes the next message unless the lanes together would exceed the receiver's bound. */
-  private @Nullable ChunkedMessage pollStartableMessage() {
-    ChunkedMessage next = waitingForLane.peek();
-    if (next == null) {
-      return null;
-    }
-    long activeBytes = 0;
-    for (ChunkedMessage active : lanes) {
-      activeBytes += active == null ? 0 : active.totalBytes;
-    }
-    boolean fits = activeBytes == 0 || activeBytes + next.totalBytes <= Frames.MAX_MESSAGE_BYTES;
-    return fits ? waitingForLane.remove() : null;
   }
 
   private int beginFrame(long requestId) {
@@ -213,8 +155,53 @@ public final class FrameWriter {
     return frameIndex;
   }
 
-  private void endFrame(int frameIndex, int sharedBytes) {
-    fields.buffer.putInt(
-        frameIndex, fields.buffer.position() - frameIndex - Integer.BYTES + sharedBytes);
+  private int endFrame(int frameIndex, EncodedMessage message, int byteCount) {
+    message.transferTo(fields.reserveBytes(byteCount), byteCount);
+    return endFrame(frameIndex);
+  }
+
+  private int endFrame(int frameIndex) {
+    int frameBytes = fields.buffer.position() - frameIndex;
+    fields.buffer.putInt(frameIndex, frameBytes - Integer.BYTES);
+    return frameBytes;
+  }
+
+  /** Borrows its buffer, and does not grow it for a message that exceeds its frame. */
+  private final class BoundedWriter extends FieldWriter {
+    private int startIndex;
+    private int endIndex = Integer.MAX_VALUE;
+    private boolean exceeded;
+
+    boolean tryEncode(Message message, int maxBytes) {
+      startIndex = buffer.position();
+      endIndex = startIndex + maxBytes;
+      try {
+        MessageEncoder.encode(message, this);
+        return !exceeded;
+      } finally {
+        endIndex = Integer.MAX_VALUE;
+        exceeded = false;
+      }
+    }
+
+    @Override
+    ByteBuffer reserveBytes(int byteCount) {
+      if (buffer.capacity() == 0) {
+        buffer = buffers.takeBuffer(INITIAL_BUFFER_BYTES);
+      } else if (byteCount > endIndex - buffer.position()) {
+        // The remaining fields overwrite the earlier ones.
+        exceeded = true;
+        buffer.position(startIndex);
+      }
+      return super.reserveBytes(byteCount);
+    }
+
+    @Override
+    void appendArray(byte[] array) {
+      exceeded |= array.length > endIndex - buffer.position();
+      if (!exceeded) {
+        super.appendArray(array);
+      }
+    }
   }
 }

@@ -6,32 +6,38 @@ import dev.tidemark.protocol.Limits;
  * The layout of a connection's bytes, the same in both directions. Integers are big-endian.
  *
  * <pre>
- * stream:   {@link Preamble}  frame ...
- * frame:    length:4 (of what follows)  requestId:8  message
- * message:  type:1  fields  {@link TaggedFields}
- * chunk:    a message of type CHUNK with the fields  lane:1  last:1  bytes
+ * stream:          {@link Preamble}  frame ...
+ * frame:           length:4 (of what follows)  requestId:8  body
+ *
+ * message:         type:1  fields  {@link TaggedFields}
+ * begin:           240  transferId:4  lane:1  totalBytes:4  bytes
+ * chunk:           241  transferId:4  bytes
+ * cancel:          242  transferId:4
+ * window:          243  transferId:4  endOffset:4
+ * credit request:  244  lane:1
+ * credit:          245  lane:1  requested:1  receivedBytes:8
  * </pre>
  *
- * The chunks of one lane concatenate to one bulk message. All but the last are full.
+ * The bytes of one transfer concatenate to a message.
  */
 public final class Frames {
+  /** The longest message in one frame, and the longest chunk. */
+  public static final int MAX_PAYLOAD_BYTES = 64 << 10;
 
-  /** The longest frame that a server accepts. */
-  public static final int MAX_FRAME_BYTES_TO_SERVER = 128 << 10;
-
-  /** The longest frame that a client accepts: an invalidation or conflict of the largest commit. */
-  public static final int MAX_FRAME_BYTES_TO_CLIENT = 33 << 20;
-
-  /** A frame above this size, such as the invalidation of a large commit, is a large frame. */
-  public static final int LARGE_FRAME_BYTES = 256 << 10;
-
-  /** The longest chunked message: the largest commit with its per-object fields. */
+  /** The longest message: the largest commit with its per-object fields. */
   public static final int MAX_MESSAGE_BYTES = Limits.MAX_COMMIT_BYTES + (96 << 20);
 
-  public static final int CHUNK_BYTES = 64 << 10;
+  static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
-  /** The number of chunked messages that may be in progress in one direction. */
-  static final int LANE_COUNT = 4;
+  /** The longest frame, which is the beginning of a transfer. */
+  public static final int MAX_FRAME_BYTES = HEADER_BYTES + 10 + MAX_PAYLOAD_BYTES;
+
+  static final int BEGIN = 240;
+  static final int CHUNK = 241;
+  static final int CANCEL = 242;
+  static final int WINDOW = 243;
+  static final int CREDIT_REQUEST = 244;
+  static final int CREDIT = 245;
 
   private Frames() {}
 }

@@ -6,7 +6,7 @@ import dev.tidemark.protocol.ErrorCode;
 public final class MalformedFrameException extends RuntimeException {
   private final ErrorCode code;
 
-  MalformedFrameException(String reason) {
+  public MalformedFrameException(String reason) {
     this(ErrorCode.MALFORMED_FRAME, reason);
   }
 

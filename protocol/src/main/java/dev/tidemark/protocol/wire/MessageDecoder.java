@@ -88,7 +88,7 @@ final class MessageDecoder {
   private static Message decodeFields(MessageType type, FieldReader in) {
     return switch (type) {
       case GOODBYE -> new Goodbye(in.getEnum(ERROR_CODES), in.getString());
-      case CHUNK -> throw new MalformedFrameException("A chunked message contains a chunk");
+
       case HELLO ->
           new Hello(
               in.getString(),

@@ -10,7 +10,6 @@ import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
-import dev.tidemark.protocol.Message.Bulk;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Conflict;
@@ -55,42 +54,13 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.wire.TaggedFields.Tag;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a message as its type byte, its fixed fields in declaration order, and its tagged ones.
  */
 final class MessageEncoder {
-  /** The most bytes that a write or a version takes beside its envelope. */
-  private static final int OBJECT_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
   private MessageEncoder() {}
-
-  /** Returns the encoded size of a message, give or take its few short fields. */
-  static long estimateBytes(Bulk message) {
-    return switch (message) {
-      case Loaded loaded -> estimateVersionBytes(loaded.versions());
-      case Fetched fetched ->
-          estimateVersionBytes(fetched.versions()) + estimateObjectBytes(fetched.page());
-      case Vote vote -> {
-        long bytes = Long.BYTES * (2L * vote.checkedOids().length + vote.addedReferences().length);
-        bytes += (long) Long.BYTES * vote.protectedOids().length + vote.metadata().length;
-        for (Write write : vote.writes()) {
-          bytes += estimateObjectBytes(write.envelope());
-        }
-        yield bytes;
-      }
-      case Reserve reserve ->
-          Long.BYTES * reserve.getOidCount()
-              + reserve.mapWrites().stream()
-                  .mapToLong(write -> estimateObjectBytes(write.envelope()))
-                  .sum();
-      case Changes changes -> changes.batch().records().length;
-      case FoundCommit found -> found.metadata().length;
-      case AdminRequest request -> request.body().length;
-      case AdminReply reply -> reply.body().length;
-    };
-  }
 
   static void encode(Message message, FieldWriter out) {
     switch (message) {
@@ -240,18 +210,6 @@ final class MessageEncoder {
     }
   }
 
-  private static long estimateVersionBytes(List<Version> versions) {
-    long bytes = 0;
-    for (Version version : versions) {
-      bytes += estimateObjectBytes(version.envelope());
-    }
-    return bytes;
-  }
-
-  private static long estimateObjectBytes(byte @Nullable [] envelope) {
-    return OBJECT_OVERHEAD_BYTES + (envelope == null ? 0L : envelope.length);
-  }
-
   private static void encodeHello(Hello hello, FieldWriter out) {
     HistoryPosition position = hello.position();
     out.putString(hello.clientName()).putBoolean(position != null);
@@ -262,13 +220,7 @@ final class MessageEncoder {
   }
 
   private static void encodeInvalidations(Invalidations batch, FieldWriter out) {
-    encodeInvalidationsHeader(batch, out);
-    out.appendArray(batch.records());
-  }
-
-  /** Encodes the fields of {@code batch} that precede the contents of its records. */
-  static void encodeInvalidationsHeader(Invalidations batch, FieldWriter out) {
-    out.putLong(batch.previousTid()).putLong(batch.lastTid()).putInt(batch.records().length);
+    out.putLong(batch.previousTid()).putLong(batch.lastTid()).putBytes(batch.records());
   }
 
   private static void encodeVersions(List<Version> versions, FieldWriter out) {

@@ -3,7 +3,7 @@ package dev.tidemark.protocol.wire;
 /** The type byte of a frame. The wire carries the ordinal: within one version, append only. */
 enum MessageType {
   GOODBYE,
-  CHUNK,
+
   HELLO,
   CONTROL_HELLO,
   WELCOME,

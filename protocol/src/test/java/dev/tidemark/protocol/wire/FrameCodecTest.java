@@ -10,21 +10,19 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.stream.FlowLimits;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrameCodecTest {
-  private final ReassemblyBudget budget = new ReassemblyBudget(4 << 20);
-  private final FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget);
-  private final FrameWriter writer = new FrameWriter();
+  private final MemoryEndpoint receiver = new MemoryEndpoint(FlowLimits.OUTGOING);
+  private final MemoryEndpoint sender = new MemoryEndpoint(FlowLimits.OUTGOING);
 
   @Test
   void samplesCoverEveryMessageType() {
@@ -36,7 +34,7 @@ class FrameCodecTest {
   @Test
   void everyMessageSurvivesDeliveryInSingleBytes() {
     List<Message> sent = SampleMessages.createAll();
-    sent.forEach(message -> writer.write(-42, message));
+    sent.forEach(message -> sender.multiplexer.send(-42, message));
     ByteBuffer frames = takeFrames();
     ByteBuffer input = frames.slice().limit(0);
     List<Message> received = new ArrayList<>();
@@ -49,7 +47,7 @@ class FrameCodecTest {
     assertThat(received)
         .map(Object::getClass)
         .isEqualTo(sent.stream().map(Object::getClass).toList());
-    assertThat(reader.getRequestId()).isEqualTo(-42);
+    assertThat(receiver.lastRequestId).isEqualTo(-42);
   }
 
   @Test
@@ -70,16 +68,34 @@ class FrameCodecTest {
   void shorterMessagesOvertakeAChunkedMessage() {
     AdminReply large = createReply(3_000_000);
     AdminReply medium = createReply(100_000);
-    writer.write(1, large);
-    writer.writeChunk();
-    writer.write(2, medium);
-    writer.write(3, new Pong(7));
-    assertThat(readMessages(takeFrames()))
+    sender.multiplexer.send(1, large);
+    sender.multiplexer.writeQueuedFrames();
+    sender.multiplexer.send(2, medium);
+    sender.multiplexer.send(3, new Pong(7));
+    sender.exchangeFrames(receiver);
+
+    assertThat(receiver.messages)
         .satisfiesExactly(
             first -> assertThat(first).isEqualTo(new Pong(7)),
             second -> assertThat(((AdminReply) second).body()).isEqualTo(medium.body()),
             third -> assertThat(((AdminReply) third).body()).isEqualTo(large.body()));
-    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(receiver.multiplexer.getHeldBytes()).isZero();
+    assertThat(sender.multiplexer.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void everyMessageSurvivesTinyFrames() {
+    for (Message message : SampleMessages.createAll()) {
+      MemoryEndpoint tinySender = new MemoryEndpoint(FlowLimits.OUTGOING.withFrameBytes(8));
+      MemoryEndpoint tinyReceiver = new MemoryEndpoint(FlowLimits.ACCEPTED.withFrameBytes(8));
+      tinySender.multiplexer.send(1, message);
+      tinySender.exchangeFrames(tinyReceiver);
+
+      assertThat(tinyReceiver.messages)
+          .usingRecursiveFieldByFieldElementComparator()
+          .containsExactly(message);
+      assertThat(tinyReceiver.pool.getUsedBytes()).isZero();
+    }
   }
 
   @Test
@@ -88,37 +104,42 @@ class FrameCodecTest {
       Version version = new Version(-2, -3, -4, new byte[envelopeBytes]);
       byte[] encoded =
           FrameFuzzer.encodeMessage(new Message.Loaded(Collections.nCopies(5_000, version)));
-      assertThat(encoded).hasSizeGreaterThan(Frames.CHUNK_BYTES);
+      assertThat(encoded).hasSizeGreaterThan(Frames.MAX_PAYLOAD_BYTES);
       Message decoded = readMessages(ByteBuffer.wrap(encoded)).getFirst();
       assertThat(FrameFuzzer.encodeMessage(decoded)).isEqualTo(encoded);
     }
   }
 
   @Test
-  void reassemblyStopsAtTheSharedBudget() {
-    writer.write(1, createReply(6 << 20));
-    assertThatThrownBy(() -> readMessages(takeFrames()))
-        .isInstanceOfSatisfying(
-            MalformedFrameException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
-    reader.discard();
-    assertThat(budget.getUsedBytes()).isZero();
+  void serverRefusesALargeRequestWithoutReassemblingIt() {
+    MemoryEndpoint server = new MemoryEndpoint(FlowLimits.ACCEPTED);
+    sender.multiplexer.send(1, new Message.AdminRequest("status", new byte[6 << 20]));
+    server.receiveFrames(ByteBuffer.wrap(sender.takeFrames()));
+    sender.receiveFrames(ByteBuffer.wrap(server.takeFrames()));
+
+    assertThat(server.multiplexer.getHeldBytes()).isZero();
+    assertThat(sender.messages)
+        .containsExactly(
+            new Message.Refused(
+                ErrorCode.INVALID_REQUEST, "The request has 6291471 bytes; the limit is 131072"));
   }
 
   @Test
   void anArrayLengthBeyondTheFrameIsRefused() {
-    writer.write(1, new AdminReply(new byte[4]));
+    sender.multiplexer.send(1, new AdminReply(new byte[4]));
     ByteBuffer frames = takeFrames();
     frames.putInt(frames.limit() - 8, Integer.MAX_VALUE);
-    assertThatThrownBy(() -> reader.read(frames)).hasMessage("Length 2147483647 is outside 0 to 4");
+    assertThatThrownBy(() -> readMessages(frames))
+        .hasMessage("Length 2147483647 is outside 0 to 4");
   }
 
   @Test
   void mutatedFramesGiveOnlyMessagesOrRefusals() {
     Random random = new Random(1);
     for (Message message : SampleMessages.createAll()) {
-      for (int trial = 0; trial < 500; trial++) {
-        byte[] input = FrameFuzzer.encodeMessage(message);
+      for (int trial = 0; trial < 1000; trial++) {
+        byte[] input =
+            FrameFuzzer.encodeMessage(message, trial % 2 == 0 ? Frames.MAX_PAYLOAD_BYTES : 16);
         input[random.nextInt(input.length)] = (byte) random.nextInt();
         assertThatCode(() -> FrameFuzzer.fuzzerTestOneInput(input)).doesNotThrowAnyException();
       }
@@ -130,14 +151,13 @@ class FrameCodecTest {
     Version version = new Version(1, 1, Version.OPEN, new byte[256]);
     Message message = new Message.Loaded(Collections.nCopies(250_000, version));
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    FrameWriter writer = new FrameWriter();
+
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    writer.write(1, message);
+    sender.multiplexer.send(1, message);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
-        .isLessThan(3 * writer.getChunkedBytes());
-    writer.discard();
+        .isLessThan(3 * sender.multiplexer.getUnsentBytes());
   }
 
   private static AdminReply createReply(int byteCount) {
@@ -147,15 +167,12 @@ class FrameCodecTest {
   }
 
   private ByteBuffer takeFrames() {
-    while (writer.getChunkedBytes() > 0) {
-      writer.writeChunk();
-    }
-    ByteBuffer frames = ByteBuffer.wrap(writer.takeBytes());
-    assertThat(Preamble.read(frames)).isTrue();
-    return frames;
+    return ByteBuffer.wrap(sender.takeFrames());
   }
 
   private List<Message> readMessages(ByteBuffer input) {
-    return Stream.generate(() -> reader.read(input)).takeWhile(Objects::nonNull).toList();
+    receiver.messages.clear();
+    receiver.receiveFrames(input);
+    return List.copyOf(receiver.messages);
   }
 }

@@ -2,15 +2,13 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.stream.FlowLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * A Jazzer target for the wire decoder: any bytes give messages or a {@link
@@ -41,27 +39,27 @@ public final class FrameFuzzer {
   }
 
   static byte[] encodeMessage(Message message) {
-    FrameWriter writer = new FrameWriter();
-    writer.write(1, message);
-    while (writer.getChunkedBytes() > 0) {
-      writer.writeChunk();
-    }
-    byte[] frames = writer.takeBytes();
-    return Arrays.copyOfRange(frames, Preamble.BYTES, frames.length);
+    return encodeMessage(message, Frames.MAX_PAYLOAD_BYTES);
+  }
+
+  static byte[] encodeMessage(Message message, int frameBytes) {
+    FlowLimits limits = FlowLimits.OUTGOING.withFrameBytes(frameBytes);
+    MemoryEndpoint sender = new MemoryEndpoint(limits);
+    sender.multiplexer.send(1, message);
+    return sender.exchangeFrames(new MemoryEndpoint(limits));
   }
 
   private static List<Message> decodeUntilMalformed(byte[] input) {
-    ReassemblyBudget budget = new ReassemblyBudget(1 << 20);
-    FrameReader reader = new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget);
-    ByteBuffer buffer = ByteBuffer.wrap(input);
-    List<Message> messages = new ArrayList<>();
+    MemoryEndpoint receiver = new MemoryEndpoint(FlowLimits.OUTGOING);
     try {
-      Stream.generate(() -> reader.read(buffer)).takeWhile(Objects::nonNull).forEach(messages::add);
+      receiver.receiveFrames(ByteBuffer.wrap(input));
     } catch (MalformedFrameException _) {
       // The only permitted failure.
     }
-    reader.discard();
-    Invariant.check(budget.getUsedBytes() == 0, "a discarded reader returns its memory");
-    return messages;
+    receiver.multiplexer.discardMessages();
+    Invariant.check(
+        receiver.pool.getUsedBytes() == 0 && receiver.multiplexer.getHeldBytes() == 0,
+        "a closed connection returns its memory");
+    return receiver.messages;
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import dev.tidemark.transport.control.ControlException;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,8 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   public static final String BATCH_COMMAND = "history.batch";
 
   /**
-   * A caller holds a catch-up thread and reply memory that loads need. So it waits for a batch only
-   * this long, plus twice the duration of the peer's last reply.
+   * Other reads from peers queue behind a caller. So it waits for a batch only this long, plus
+   * twice the duration of the peer's last reply.
    */
   private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -71,7 +72,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   @Override
   public @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
     ControlException unavailability = null;
-    for (Member peer : peers.get()) {
+    for (Member peer : listPeersBySpeed()) {
       try {
         Invalidations batch = fetchBatch(peer, new BatchRequest(afterTid, maxTid, maxBytes));
         if (batch != null) {
@@ -87,7 +88,15 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
     return null;
   }
 
-  /** After a failure, only probes wait for {@code peer}, so that it blocks no catch-up thread. */
+  /** A peer that has not answered yet comes first, so that each is measured. */
+  private List<Member> listPeersBySpeed() {
+    Map<Integer, Long> replyNanos = Map.copyOf(replyNanosByMemberId);
+    return peers.get().stream()
+        .sorted(Comparator.comparingLong(peer -> replyNanos.getOrDefault(peer.id(), 0L)))
+        .toList();
+  }
+
+  /** After a failure, only probes wait for {@code peer}, so that it blocks no thread. */
   private @Nullable Invalidations fetchBatch(Member peer, BatchRequest request) {
     if (failedMemberIds.contains(peer.id())) {
       startProbe(peer, request);

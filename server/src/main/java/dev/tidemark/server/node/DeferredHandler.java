@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.Objects;
@@ -46,6 +47,11 @@ final class DeferredHandler implements ConnectionHandler {
   @Override
   public void onMessage(long requestId, Message message) {
     Objects.requireNonNull(delegate).onMessage(requestId, message);
+  }
+
+  @Override
+  public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+    return Objects.requireNonNull(delegate).openSink(requestId, type, totalBytes);
   }
 
   @Override

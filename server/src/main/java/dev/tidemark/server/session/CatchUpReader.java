@@ -5,13 +5,17 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.session.read.PartSender;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Reads the durable change log for cursors that are behind the tail. Thread-safe; reads block. */
 public final class CatchUpReader {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpReader.class);
-  private static final int BATCH_BYTES = 128 << 10;
+  private static final int BATCH_BYTES = InvalidationRecords.MAX_BATCH_BYTES;
 
   private final ChangeLog changeLog;
   private final ChangeTail tail;
@@ -31,6 +35,9 @@ public final class CatchUpReader {
 
   /** A cache below this TID would need a damaged record, so it is reset instead. */
   private volatile long damagedThroughTid;
+
+  /** Cursors move in step, so nearly all parts come from here. Any other is read again. */
+  private volatile @Nullable Invalidations lastLargeBatch;
 
   public CatchUpReader(
       ChangeLog changeLog,
@@ -58,8 +65,11 @@ public final class CatchUpReader {
 
   /** Returns the next batch after {@code afterTid}, or null if it is no longer retained. */
   @Nullable Invalidations readBatch(long afterTid) {
-    Invalidations batch =
-        readIfIntact(afterTid, () -> changeLog.read(afterTid, tail.getLastTid(), BATCH_BYTES));
+    Invalidations batch = findLargeBatch(afterTid);
+    if (batch == null) {
+      batch =
+          readIfIntact(afterTid, () -> changeLog.read(afterTid, tail.getLastTid(), BATCH_BYTES));
+    }
     if (batch != null) {
       counters.catchUpBytes.add(batch.records().length);
     }
@@ -67,17 +77,61 @@ public final class CatchUpReader {
   }
 
   /**
-   * Like {@link #readBatch}, but asks the peers for unexpired records that this server lacks.
+   * Asks the peers for unexpired records that this server lacks.
    *
    * @throws ControlException if a peer that may have them is unavailable
    */
-  @Nullable Invalidations readBatchFromAnyServer(long afterTid) {
-    Invalidations batch = readBatch(afterTid);
-    return batch != null ? batch : readFromPeers(afterTid, BATCH_BYTES);
+  @Nullable Invalidations readBatchFromPeers(long afterTid) {
+    return readFromPeers(afterTid, tail.getLastTid(), BATCH_BYTES);
   }
 
-  private @Nullable Invalidations readFromPeers(long afterTid, int maxBytes) {
-    long lastTid = tail.getLastTid();
+  /** Returns whether {@code connection} should receive {@code batch} through {@link #openParts}. */
+  static boolean isLarge(Invalidations batch, Connection connection) {
+    return batch.records().length > 2 * connection.getFrameBytes();
+  }
+
+  /** Returns {@code batch} without its records. */
+  static Invalidations createHeader(Invalidations batch) {
+    return new Invalidations(batch.previousTid(), batch.lastTid(), new byte[0]);
+  }
+
+  /** Returns the large batch after {@code afterTid} if it is in memory. It does not block. */
+  @Nullable Invalidations findLargeBatch(long afterTid) {
+    Invalidations batch = lastLargeBatch;
+    return batch != null && batch.previousTid() == afterTid ? batch : null;
+  }
+
+  /** Returns a source of the records of {@code batch} that does not keep them in memory. */
+  PartSender.Source openParts(Invalidations batch, boolean fromPeers) {
+    lastLargeBatch = batch;
+    long afterTid = batch.previousTid();
+    long lastTid = batch.lastTid();
+    int totalBytes = batch.records().length;
+    return (offset, byteCount) -> {
+      Invalidations whole = findLargeBatch(afterTid);
+      if (whole == null || whole.lastTid() != lastTid) {
+        whole = readAgain(afterTid, lastTid, totalBytes, fromPeers);
+      }
+      if (whole == null || whole.lastTid() != lastTid || whole.records().length != totalBytes) {
+        return null;
+      }
+      lastLargeBatch = whole;
+      return Arrays.copyOfRange(whole.records(), offset, offset + byteCount);
+    };
+  }
+
+  private @Nullable Invalidations readAgain(
+      long afterTid, long lastTid, int totalBytes, boolean fromPeers) {
+    try {
+      return fromPeers
+          ? readFromPeers(afterTid, lastTid, totalBytes)
+          : readIfIntact(afterTid, () -> changeLog.read(afterTid, lastTid, totalBytes));
+    } catch (ControlException _) {
+      return null; // The client's next request reports the peer.
+    }
+  }
+
+  private @Nullable Invalidations readFromPeers(long afterTid, long lastTid, int maxBytes) {
     // Every change log of a restored cluster starts at its restored TID.
     long floorTid = Math.max(expiredTid.getAsLong(), state.get().getRestoredTid());
     return afterTid < floorTid || afterTid >= lastTid
@@ -116,23 +170,37 @@ public final class CatchUpReader {
   }
 
   /**
-   * Returns the lowest TID of this history from {@code minimumTid} on, as far as any server knows.
+   * Returns the lowest TID of this history from {@code minimumTid} on, or nothing if this server
+   * lacks the records.
+   */
+  Optional<Long> findTidLocally(long minimumTid) {
+    long tid = skipImpossibleTids(minimumTid);
+    long lastTid = tail.getLastTid();
+    if (tid <= 0 || tid >= lastTid) {
+      return Optional.of(tid);
+    }
+    return Optional.ofNullable(readIfIntact(tid - 1, () -> changeLog.read(tid - 1, lastTid, 1)))
+        .map(batch -> getFirstTid(batch, tid));
+  }
+
+  /**
+   * Follows an empty {@link #findTidLocally}, and answers as far as any server knows.
    *
    * @throws ControlException if a peer that may have the records is unavailable
    */
-  long findTid(long minimumTid) {
+  long findTidOnPeers(long minimumTid) {
+    long tid = skipImpossibleTids(minimumTid);
+    return getFirstTid(readFromPeers(tid - 1, tail.getLastTid(), 1), tid);
+  }
+
+  private long skipImpossibleTids(long minimumTid) {
     ReplicatedState current = state.get();
-    long tid = current.skipForeignResidues(current.skipAbandonedTids(minimumTid));
-    long lastTid = tail.getLastTid();
-    if (tid <= 0 || tid >= lastTid) {
-      return tid;
-    }
-    Invalidations batch = readIfIntact(tid - 1, () -> changeLog.read(tid - 1, lastTid, 1));
-    if (batch == null) {
-      batch = readFromPeers(tid - 1, 1);
-    }
+    return current.skipForeignResidues(current.skipAbandonedTids(minimumTid));
+  }
+
+  private static long getFirstTid(@Nullable Invalidations batch, long defaultTid) {
     return batch == null || batch.records().length == 0
-        ? tid
+        ? defaultTid
         : InvalidationRecords.getFirstTid(batch.records());
   }
 }

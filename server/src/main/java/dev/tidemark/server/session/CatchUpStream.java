@@ -1,61 +1,60 @@
 package dev.tidemark.server.session;
 
-import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.OidSet;
-import dev.tidemark.server.session.MemoryBudget.Reservation;
+import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.session.read.ReadQueue;
 import dev.tidemark.storage.ChangeLog.Summary;
 import dev.tidemark.storage.ChangeLog.SummaryPart;
 import dev.tidemark.transport.Connection;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stream messages that one {@link InvalidationCursor} reads from disk: a batch of exact
- * records, or a summary, a few parts at a time. Each read waits for its memory. While others wait,
- * messages that the client is slow to take are dropped and read again later, so such a client holds
- * only a position. The connection's scheduler owns it.
+ * records, or a summary, a few parts at a time. While memory is scarce, messages that the client is
+ * slow to take are dropped and read again later, so such a client holds only a position. The
+ * connection's scheduler owns it.
  */
 final class CatchUpStream {
-  private static final long CONTENDED_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** What {@link Summary#readParts} usually returns at most. */
+  private static final int SUMMARY_READ_BYTES = 2 << 20;
 
   /** {@code remainder} is what follows {@code message} in its summary, if anything. */
   private record Item(Message message, int sizeBytes, @Nullable Summary remainder) {}
 
   private final Connection connection;
-  private final Scheduler scheduler;
+  private final ReadQueue.Client reads;
   private final SessionContext context;
   private final Runnable onProgress;
-  private final Queue<Item> items = new ArrayDeque<>();
+  private final Deque<Item> items = new ArrayDeque<>(0);
 
   /** The unsent remainder of the current summary. */
   private @Nullable Summary summary;
 
-  /** Exists from the request of a read until its last item is sent or dropped. */
-  private @Nullable Reservation reservation;
-
   private long afterTid;
   private boolean readRunning;
   private boolean expired;
-  private boolean closed;
+  private long heldBytes;
 
-  CatchUpStream(Connection connection, SessionContext context, Runnable onProgress) {
+  CatchUpStream(
+      Connection connection, SessionContext context, ReadQueue.Client reads, Runnable onProgress) {
     this.connection = connection;
-    this.scheduler = connection.getScheduler();
+    this.reads = reads;
     this.context = context;
     this.onProgress = onProgress;
   }
 
-  /** Returns whether a read waits for memory or for the disk. */
+  /** Returns whether a read waits for its turn or for the disk. */
   boolean isReading() {
-    return reservation != null && items.isEmpty();
+    return readRunning;
   }
 
   boolean hasMessage() {
@@ -67,9 +66,8 @@ final class CatchUpStream {
     return summary != null;
   }
 
-  /** Returns whether the connection has room for the next stream message. */
-  boolean canSend() {
-    return isInSummary() ? connection.isWritable() : connection.isOrderedWritable();
+  long getHeldBytes() {
+    return heldBytes;
   }
 
   /** Returns whether the change log no longer holds the next message. */
@@ -79,19 +77,18 @@ final class CatchUpStream {
 
   /** Requests the messages after {@code sentTid}. Requires that there is no read and no message. */
   void requestRead(long sentTid, boolean summaryAllowed) {
-    if (closed) {
-      return;
-    }
     afterTid = sentTid;
     if (summary == null && summaryAllowed) {
       summary = context.catchUpReader().findSummary(sentTid);
     }
-    MemoryBudget budget =
-        summary == null ? context.budgets().exactRecords : context.budgets().summaries;
-    reservation =
-        budget.reserveMemory(
-            budget.getChangeReadBytes(), () -> scheduler.execute(this::startReadIfGranted));
-    startReadIfGranted();
+    readRunning = true;
+    Summary position = summary;
+    if (position == null) {
+      reads.submitRead(
+          InvalidationRecords.MAX_BATCH_BYTES, () -> readBatch(sentTid), this::completeRead);
+    } else {
+      reads.submitRead(SUMMARY_READ_BYTES, () -> readParts(sentTid, position), this::completeRead);
+    }
   }
 
   /** Removes the next message, which the caller must send. */
@@ -101,9 +98,7 @@ final class CatchUpStream {
       context.counters().catchUpBytes.add(item.sizeBytes());
     }
     summary = item.remainder();
-    if (items.isEmpty()) {
-      releaseMemory();
-    }
+    heldBytes -= item.sizeBytes();
     return item.message();
   }
 
@@ -117,33 +112,25 @@ final class CatchUpStream {
         : createPart(afterTid, summary, OidSet.createEmptyPart(), false);
   }
 
-  void close() {
-    closed = true;
-    if (!readRunning) {
-      releaseMemory();
+  /** While memory is scarce, keeps only the messages for which the client has credit. */
+  void dropUnsendableMessages() {
+    if (connection.getWindowPool().isScarce()) {
+      int credit = connection.isWritable(Lane.ORDERED) ? connection.getCredit(Lane.ORDERED) : 0;
+      while (!items.isEmpty() && heldBytes - items.getLast().sizeBytes() >= credit) {
+        heldBytes -= items.removeLast().sizeBytes();
+      }
     }
-  }
-
-  private void startReadIfGranted() {
-    Reservation granted = reservation;
-    if (granted == null || !granted.isGranted() || readRunning || hasMessage()) {
-      return;
-    }
-    readRunning = true;
-    long tid = afterTid;
-    Summary position = summary;
-    context
-        .catchUpExecutor()
-        .execute(
-            () -> {
-              List<Item> result = position == null ? readBatch(tid) : readParts(tid, position);
-              scheduler.execute(() -> completeRead(granted, result));
-            });
   }
 
   private List<Item> readBatch(long tid) {
     Invalidations batch = context.catchUpReader().readBatch(tid);
-    return batch == null ? List.of() : List.of(new Item(batch, batch.records().length, null));
+    if (batch == null) {
+      return List.of();
+    }
+    // A large record is shared, or is dropped as soon as the cursor has taken it.
+    return List.of(
+        new Item(
+            batch, Math.min(batch.records().length, InvalidationRecords.MAX_BATCH_BYTES), null));
   }
 
   private List<Item> readParts(long tid, Summary position) {
@@ -166,40 +153,12 @@ final class CatchUpStream {
     return new ChangeSummary(tid, position.lastTid(), epochId, oids, last);
   }
 
-  private void completeRead(Reservation granted, List<Item> result) {
+  private void completeRead(List<Item> result) {
     readRunning = false;
     expired = result.isEmpty();
-    if (closed || expired) {
-      releaseMemory();
-    } else {
-      items.addAll(result);
-      granted.setSize(result.stream().mapToLong(Item::sizeBytes).sum());
-      scheduleContentionCheck(granted);
-    }
+    items.addAll(result);
+    heldBytes = result.stream().mapToLong(Item::sizeBytes).sum();
+    dropUnsendableMessages();
     onProgress.run();
-  }
-
-  private void scheduleContentionCheck(Reservation granted) {
-    scheduler.schedule(
-        CONTENDED_HOLD_NANOS,
-        () -> {
-          if (!granted.equals(reservation)) {
-            return;
-          }
-          if (canSend() || !granted.isContended()) {
-            scheduleContentionCheck(granted);
-          } else {
-            releaseMemory();
-            onProgress.run();
-          }
-        });
-  }
-
-  private void releaseMemory() {
-    items.clear();
-    if (reservation != null) {
-      reservation.releaseMemory();
-      reservation = null;
-    }
   }
 }

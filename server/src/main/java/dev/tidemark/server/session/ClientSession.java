@@ -6,15 +6,12 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.Barrier;
-import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.FoundEpoch;
-import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Hello;
-import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
@@ -27,18 +24,17 @@ import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.Connection;
-import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +58,7 @@ final class ClientSession extends Session {
   private final SessionGroup group;
   private final ClientHandshake handshake;
   private final LoadPredictor predictor;
+  private final ChangeRequests changeRequests;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
   private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
@@ -76,6 +73,8 @@ final class ClientSession extends Session {
     this.group = group;
     this.handshake = new ClientHandshake(hello, context);
     this.predictor = new LoadPredictor(context);
+    this.changeRequests =
+        new ChangeRequests(connection, context.catchUpReader(), reads, requests, this::flushSoon);
     this.lastPingNanos = getNanos();
     this.lastStreamNanos = lastPingNanos;
     this.waitingSinceNanos = lastPingNanos;
@@ -103,30 +102,13 @@ final class ClientSession extends Session {
         }
       }
       case ListOids request ->
-          memory.addRead(
-              ReplyMemory.UNCOUNTED_BYTES,
-              context.loadExecutor(),
-              () -> listOids(request),
-              openRead(requestId, 0));
-      case Audit audit -> {
-        long requestBytes = (long) audit.oids().length * CacheAudit.REQUEST_BYTES_PER_OID;
-        new CacheAudit(
-                audit,
-                handshake.getClientName(),
-                context,
-                memory,
-                openRead(requestId, requestBytes))
-            .startAudit(sentTid);
-      }
-      case ReadChanges(long afterTid) ->
-          answerFromChangeLog(requestId, () -> readChanges(afterTid));
-      case FindCommit(long tid) ->
-          answerFromChangeLog(requestId, () -> context.catchUpReader().findCommit(tid));
+          requests.addRead(requestId, 0, reads.objects(), () -> listOids(request));
+      case Audit audit -> startAudit(requestId, audit, sentTid);
+      case ReadChanges(long afterTid) -> changeRequests.readChanges(requestId, afterTid);
+      case FindTid(long minimumTid) -> changeRequests.findTid(requestId, minimumTid);
+      case FindCommit(long tid) -> changeRequests.findCommit(requestId, tid);
       case FindEpoch(long tid) ->
           connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
-      case FindTid(long minimumTid) ->
-          answerFromChangeLog(
-              requestId, () -> new FoundTid(context.catchUpReader().findTid(minimumTid)));
       case Barrier _ -> closeOnUnexpected(message);
       case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
           connection.send(
@@ -134,7 +116,8 @@ final class ClientSession extends Session {
               new Refused(ErrorCode.INVALID_REQUEST, "The vote names a TID above " + sentTid));
       case PrimaryRequest request -> {
         boolean readOnly = request.equals(AllocateOids.QUERY);
-        if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)) {
+        if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)
+            && checkCapacity(requestId, request)) {
           context.router().submit(request, openRequest(requestId));
         }
       }
@@ -155,7 +138,8 @@ final class ClientSession extends Session {
 
   private void sendPrediction(long requestId, Load load, long sentTid) {
     boolean valid = LoadQueue.findError(load.snapshotTid(), load.oids(), sentTid) == null;
-    Message prediction = valid && connection.isWritable() ? predictor.predictVersions(load) : null;
+    Message prediction =
+        valid && connection.isWritable(Lane.BULK) ? predictor.predictVersions(load) : null;
     if (prediction != null) {
       connection.send(requestId, prediction);
     }
@@ -179,31 +163,15 @@ final class ClientSession extends Session {
     }
   }
 
-  private void answerFromChangeLog(long requestId, Supplier<Message> task) {
-    MemoryBudget budget = context.budgets().smallReplies;
-    memory.addAsyncRead(
-        budget,
-        budget.getChangeReadBytes(),
-        callback -> context.catchUpExecutor().execute(() -> callback.accept(computeReply(task))),
-        openRead(requestId, 0));
-  }
-
-  /** Returns the result of {@code task}, or a refusal if it needs an unavailable peer. */
-  private static Message computeReply(Supplier<Message> task) {
-    try {
-      return task.get();
-    } catch (ControlException failure) {
-      return new Refused(failure.getCode(), String.valueOf(failure.getMessage()));
+  private void startAudit(long requestId, Audit request, long sentTid) {
+    CacheAudit audit = new CacheAudit(request, handshake.getClientName(), context);
+    Refused error = audit.findError(sentTid);
+    if (error == null) {
+      long requestBytes = (long) request.oids().length * CacheAudit.REQUEST_BYTES_PER_OID;
+      requests.addRead(requestId, requestBytes, reads.objects(), audit::runAudit);
+    } else {
+      connection.send(requestId, error);
     }
-  }
-
-  private Message readChanges(long afterTid) {
-    Invalidations batch = context.catchUpReader().readBatchFromAnyServer(afterTid);
-    if (batch != null) {
-      return new Changes(batch);
-    }
-    return new Refused(
-        ErrorCode.CHANGES_EXPIRED, "The changes after TID " + afterTid + " are not retained");
   }
 
   private void onPing(Ping ping) {
@@ -256,13 +224,18 @@ final class ClientSession extends Session {
     connection.send(0, welcome);
     cursor =
         new InvalidationCursor(
-            connection, context, group.jobs, welcome.position().tid(), this::flushStream);
+            connection,
+            context,
+            group.jobs,
+            reads.changes(),
+            welcome.position().tid(),
+            this::flushStream);
     return cursor;
   }
 
   /** Keeps a client that waits for a barrier from taking this server for dead. */
   void sendKeepAliveIfWaiting(long delayNanos) {
-    if (getNanos() - waitingSinceNanos >= delayNanos && connection.isOrderedWritable()) {
+    if (getNanos() - waitingSinceNanos >= delayNanos && connection.isWritable(Lane.ORDERED)) {
       connection.send(0, new KeepAlive());
       connection.flush();
     }
@@ -272,15 +245,15 @@ final class ClientSession extends Session {
   void sendProgressIfReading() {
     if (cursor != null) {
       cursor.sendProgressIfReading();
+      if (cursor.dropUnsendableMessages()) {
+        flush();
+      }
     }
   }
 
   @Override
-  public void onClosed(String reason) {
-    super.onClosed(reason);
-    if (cursor != null) {
-      cursor.close();
-    }
+  long getHeldBytes() {
+    return cursor == null ? 0 : cursor.getHeldBytes();
   }
 
   /** Many clients are confirmed at once, so loads pass between their flushes. */
@@ -307,6 +280,7 @@ final class ClientSession extends Session {
     if (stream == null) {
       return 0;
     }
+    changeRequests.sendParts();
     long nowNanos = getNanos();
     if (stream.getDeferredCount() > 0
         || stream.isBlocked()

@@ -1,13 +1,16 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.tls.Role;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Serves an operator's commands, or another server's forwarded requests and repair loads. */
@@ -16,6 +19,7 @@ final class ControlSession extends Session {
   private static final int MAX_OPEN_REQUESTS = 65_536;
 
   private static final int MAX_COMMAND_BODY_BYTES = 32 << 10;
+  private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   ControlSession(Connection connection, SessionContext context, JobQueue jobs) {
     super(connection, context, jobs, MAX_OPEN_REQUESTS);
@@ -25,7 +29,7 @@ final class ControlSession extends Session {
   public void onMessage(long requestId, Message message) {
     switch (message) {
       case PrimaryRequest request -> {
-        if (checkRole(requestId, Role.SERVER)) {
+        if (checkRole(requestId, Role.SERVER) && checkCapacity(requestId, request)) {
           context.router().submitForwarded(request, openRequest(requestId));
         }
       }
@@ -58,14 +62,38 @@ final class ControlSession extends Session {
               "The command's body has %s bytes; the limit is %s"
                   .formatted(bodyBytes, MAX_COMMAND_BODY_BYTES)));
     } else if (replyBytes == 0) {
-      runCommand(request, openRequest(requestId));
+      if (checkCapacity(requestId, request)) {
+        runCommand(request, openRequest(requestId));
+      }
     } else {
-      memory.addAsyncRead(
-          context.budgets().commandReplies,
-          replyBytes,
-          callback -> runCommand(request, callback),
-          openRead(requestId, bodyBytes));
+      requests.addTask(
+          requestId, bodyBytes, onEnded -> runWithMemory(requestId, request, replyBytes, onEnded));
     }
+  }
+
+  /** The pool has no queue, and closes the connections that keep it full, so the command polls. */
+  private void runWithMemory(
+      long requestId, AdminRequest request, long replyBytes, Runnable onEnded) {
+    WindowPool pool = connection.getWindowPool();
+    Scheduler scheduler = connection.getScheduler();
+    if (isClosed()) {
+      return;
+    }
+    if (!pool.tryReserveBytes(replyBytes)) {
+      scheduler.schedule(
+          MEMORY_RETRY_NANOS, () -> runWithMemory(requestId, request, replyBytes, onEnded));
+      return;
+    }
+    runCommand(
+        request,
+        reply ->
+            scheduler.execute(
+                () -> {
+                  pool.releaseBytes(replyBytes);
+                  connection.send(requestId, reply);
+                  connection.flush();
+                  onEnded.run();
+                }));
   }
 
   private void runCommand(AdminRequest request, Consumer<Message> reply) {

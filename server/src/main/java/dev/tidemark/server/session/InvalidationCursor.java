@@ -4,14 +4,18 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.session.read.PartSender;
+import dev.tidemark.server.session.read.ReadQueue;
 import dev.tidemark.transport.Connection;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's position in the change log, and the replies that must follow a TID (I6). The
- * cursor stops while the socket is full, so a slow client costs a position, not a queue, and misses
- * nothing (I5). The connection's scheduler owns it.
+ * cursor stops while the client gives no credit, so a slow client costs a position, not a queue,
+ * and misses nothing (I5). The connection's scheduler owns it.
  */
 final class InvalidationCursor {
   private static final int BATCH_BYTES = 64 << 10;
@@ -21,29 +25,36 @@ final class InvalidationCursor {
   private final Connection connection;
   private final SessionContext context;
   private final JobQueue jobs;
+  private final ReadQueue.Client reads;
   private final Runnable onProgress;
   private final CatchUpStream catchUp;
   private final PriorityQueue<Deferred> deferred =
       new PriorityQueue<>(
-          Comparator.comparingLong(Deferred::requiredTid).thenComparingLong(Deferred::order));
+          1, Comparator.comparingLong(Deferred::requiredTid).thenComparingLong(Deferred::order));
   private long deferredCount;
   private volatile long sentTid;
   private boolean summariesAllowed = true;
-  private boolean socketFull;
+  private boolean laneFull;
   private boolean awaitingTurn;
+  private boolean expired;
+
+  /** Sends the large batch that follows {@link #sentTid}. */
+  private @Nullable PartSender largeBatch;
 
   InvalidationCursor(
       Connection connection,
       SessionContext context,
       JobQueue jobs,
+      ReadQueue.Client reads,
       long startTid,
       Runnable onProgress) {
     this.connection = connection;
     this.context = context;
     this.jobs = jobs;
+    this.reads = reads;
     this.sentTid = startTid;
     this.onProgress = onProgress;
-    this.catchUp = new CatchUpStream(connection, context, onProgress);
+    this.catchUp = new CatchUpStream(connection, context, reads, onProgress);
   }
 
   /** Any thread may call it. */
@@ -56,16 +67,19 @@ final class InvalidationCursor {
   }
 
   /**
-   * Returns whether the cursor waits for the socket, the disk or its turn, rather than for a
-   * commit.
+   * Returns whether the cursor waits for credit, the disk or its turn, rather than for a commit.
    */
   boolean isBlocked() {
-    return socketFull || catchUp.isReading() || awaitingTurn;
+    return laneFull || catchUp.isReading() || awaitingTurn;
   }
 
   /** Returns whether the change log no longer holds the cursor's next record. */
   boolean isExpired() {
-    return catchUp.isExpired();
+    return expired || catchUp.isExpired();
+  }
+
+  long getHeldBytes() {
+    return catchUp.getHeldBytes();
   }
 
   /** Queues {@code message} behind the invalidation of {@code requiredTid}. */
@@ -78,9 +92,15 @@ final class InvalidationCursor {
    */
   void advance() {
     long lastTid = context.tail().getLastTid();
-    socketFull = !catchUp.canSend();
-    if (!socketFull && !awaitingTurn && !catchUp.hasMessage()) {
+    if (!awaitingTurn && !catchUp.hasMessage() && canSend()) {
       sendNextBatch();
+    }
+    if (largeBatch != null) {
+      largeBatch.sendNextPart();
+    }
+    laneFull = !canSend();
+    if (laneFull) {
+      catchUp.dropUnsendableMessages();
     }
     if (!isBlocked() && !isExpired() && (sentTid < lastTid || catchUp.hasMessage())) {
       awaitingTurn = true;
@@ -94,28 +114,35 @@ final class InvalidationCursor {
       Deferred reply = deferred.remove();
       summariesAllowed &= !(reply.message() instanceof Pong);
       Message versions = ContendedVersions.findVersions(reply.message(), context);
-      if (versions != null) {
+      if (versions != null && connection.isWritable(Lane.BULK)) {
         connection.send(reply.requestId(), versions);
       }
       connection.send(reply.requestId(), reply.message());
     }
   }
 
-  /** Shows the client that its wait for memory or for the disk is no failure of this server. */
+  /** Shows the client that its wait for the disk is no failure of this server. */
   void sendProgressIfReading() {
-    if (catchUp.isReading() && connection.isWritable()) {
+    if ((catchUp.isReading() && canSend()) || (largeBatch != null && largeBatch.isReading())) {
       connection.send(0, catchUp.createProgressMessage());
       connection.flush();
     }
   }
 
-  void close() {
-    catchUp.close();
+  /** Returns whether it has freed memory that the client was too slow to take. */
+  boolean dropUnsendableMessages() {
+    long heldBytes = catchUp.getHeldBytes();
+    catchUp.dropUnsendableMessages();
+    return catchUp.getHeldBytes() < heldBytes;
+  }
+
+  private boolean canSend() {
+    return largeBatch == null && connection.isWritable(Lane.ORDERED);
   }
 
   private void takeTurn() {
     awaitingTurn = false;
-    if (catchUp.canSend()) {
+    if (canSend()) {
       sendNextBatch();
     }
     onProgress.run();
@@ -125,7 +152,7 @@ final class InvalidationCursor {
     if (catchUp.hasMessage()) {
       sendMessage(catchUp.takeMessage());
     } else if (!catchUp.isReading() && !isExpired() && sentTid < context.tail().getLastTid()) {
-      Message batch = catchUp.isInSummary() ? null : context.tail().read(sentTid, BATCH_BYTES);
+      Message batch = catchUp.isInSummary() ? null : readFromMemory();
       if (batch == null) {
         catchUp.requestRead(sentTid, summariesAllowed);
       } else {
@@ -134,14 +161,40 @@ final class InvalidationCursor {
     }
   }
 
+  private @Nullable Invalidations readFromMemory() {
+    Invalidations batch = context.catchUpReader().findLargeBatch(sentTid);
+    return batch != null ? batch : context.tail().read(sentTid, BATCH_BYTES);
+  }
+
+  private void startLargeBatch(Invalidations batch) {
+    long lastTid = batch.lastTid();
+    largeBatch =
+        new PartSender(
+            connection,
+            0,
+            CatchUpReader.createHeader(batch),
+            batch.records().length,
+            reads,
+            context.catchUpReader().openParts(batch, false),
+            complete -> {
+              largeBatch = null;
+              expired = !complete;
+              if (complete) {
+                sentTid = lastTid;
+              }
+            },
+            onProgress);
+  }
+
   private void sendMessage(Message message) {
-    if (message instanceof Invalidations batch) {
-      connection.send(0, context.largeRecords().internBatch(batch));
-      sentTid = batch.lastTid();
+    if (message instanceof Invalidations batch && CatchUpReader.isLarge(batch, connection)) {
+      startLargeBatch(batch);
       return;
     }
     connection.send(0, message);
-    if (message instanceof ChangeSummary summary && summary.last()) {
+    if (message instanceof Invalidations batch) {
+      sentTid = batch.lastTid();
+    } else if (message instanceof ChangeSummary summary && summary.last()) {
       sentTid = summary.lastTid();
     }
   }

@@ -7,13 +7,19 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.session.read.PartSender;
+import dev.tidemark.server.session.read.ReadQueues;
+import dev.tidemark.server.session.read.VersionParts;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.Connection;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * which owns this queue, and the others on the load executor. Loads share no lock with commits, and
  * a reply may follow a later commit's invalidation; the client accounts for that (I3).
  *
- * <p>Objects are read only while the socket accepts replies, so unsent bytes stay bounded. A large
- * version is measured first, and read once it has {@link ReplyMemory}.
+ * <p>Objects are read only while the connection is writable, so unsent bytes stay bounded. A
+ * version above one frame is read in parts.
  */
 final class LoadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(LoadQueue.class);
@@ -34,7 +40,22 @@ final class LoadQueue {
   private static final int VERSION_HEADER_BYTES = 3 * Long.BYTES;
   private static final int REQUEST_OVERHEAD_BYTES = 64;
   private static final int MAX_DISK_READS = 16;
-  private static final int MAX_QUEUED_OIDS = 4 * Limits.MAX_REQUEST_OIDS;
+  private static final int MAX_TRANSFERS = 4;
+
+  /** Twice what a client keeps open. */
+  private static final int MAX_QUEUED_OIDS = 2 * Limits.MAX_OPEN_READ_OIDS;
+
+  private static final int MAX_TASK_REPLY_BYTES = 320 << 10;
+
+  /** What a load thread has found for one OID. */
+  private sealed interface DiskResult {}
+
+  private record Reply(Message message) implements DiskResult {}
+
+  private record LargeVersion(Request request, long oid, VersionParts parts)
+      implements DiskResult {}
+
+  private record Unreadable() implements DiskResult {}
 
   /** A task's reply may be as large as those of this many disk reads. */
   private static final int DISK_READS_PER_TASK = 4;
@@ -53,6 +74,15 @@ final class LoadQueue {
     final int weight;
 
     int nextIndex;
+
+    /** Its large versions that have been found and not sent. */
+    int largeCount;
+
+    boolean queued;
+
+    /** Whether it no longer counts toward {@link #MAX_QUEUED_OIDS}. */
+    boolean retired;
+
     boolean refused;
 
     Request(long id, long snapshotTid, long[] oids, @Nullable ReadTask task, int weight) {
@@ -66,6 +96,10 @@ final class LoadQueue {
     boolean hasNext() {
       return !refused && nextIndex < oids.length;
     }
+
+    boolean canContinue() {
+      return hasNext() && largeCount < MAX_TRANSFERS;
+    }
   }
 
   private final Connection connection;
@@ -74,8 +108,11 @@ final class LoadQueue {
   private final JobQueue jobs;
   private final Runnable flush;
   private final Runnable onProgress;
-  private final Queue<Request> requests = new ArrayDeque<>();
-  private final ReplyMemory memory;
+  private final ReadQueues.Clients reads;
+  private final Queue<Request> requests = new ArrayDeque<>(0);
+  private final Queue<LargeVersion> largeVersions = new ArrayDeque<>(0);
+  private final Map<LargeVersion, PartSender> senders = new LinkedHashMap<>(0);
+  private int requestCount;
   private int queuedOidCount;
   private int diskReadCount;
   private boolean stepQueued;
@@ -85,7 +122,7 @@ final class LoadQueue {
       Connection connection,
       SessionContext context,
       JobQueue jobs,
-      ReplyMemory memory,
+      ReadQueues.Clients reads,
       Runnable flush,
       Runnable onProgress) {
     this.connection = connection;
@@ -94,7 +131,7 @@ final class LoadQueue {
     this.jobs = jobs;
     this.flush = flush;
     this.onProgress = onProgress;
-    this.memory = memory;
+    this.reads = reads;
   }
 
   /** Returns what is wrong with a request for {@code oids}, or null. */
@@ -147,40 +184,59 @@ final class LoadQueue {
   }
 
   private void addRequest(Request request) {
+    if (queuedOidCount + largeVersions.size() > MAX_QUEUED_OIDS) {
+      connection.send(
+          request.id,
+          new Refused(
+              ErrorCode.OVERLOADED,
+              "The connection has over " + MAX_QUEUED_OIDS + " unanswered OIDs"));
+      return;
+    }
+    request.queued = true;
     requests.add(request);
+    requestCount++;
     queuedOidCount += request.weight;
+  }
+
+  /** Requests take turns, so a single load waits for one reply of each batch, not for all. */
+  private void requeueRequest(Request request) {
+    if (request.queued || request.retired) {
+      return;
+    }
+    if (request.canContinue()) {
+      request.queued = true;
+      requests.add(request);
+    } else if (!request.hasNext()) {
+      request.retired = true;
+      requestCount--;
+      queuedOidCount -= request.weight;
+    }
   }
 
   /** Returns the heap that the queued requests take. */
   long getQueuedBytes() {
-    return (long) queuedOidCount * Long.BYTES + (long) requests.size() * REQUEST_OVERHEAD_BYTES;
-  }
-
-  boolean isFull() {
-    return queuedOidCount > MAX_QUEUED_OIDS;
+    return (long) queuedOidCount * Long.BYTES
+        + (long) (requestCount + 2 * largeVersions.size()) * REQUEST_OVERHEAD_BYTES;
   }
 
   /**
    * Answers as much as the socket and one step of the {@link JobQueue} allow. The caller flushes.
    */
   void advance() {
+    sendLargeVersions();
     if (!canRead()) {
       return;
     }
     long deadlineNanos = connection.getScheduler().getNanos() + JobQueue.STEP_NANOS;
     do {
       Request request = requests.remove();
+      request.queued = false;
       if (request.task == null) {
         sendNextReply(request, deadlineNanos);
       } else {
         runTask(request, request.task);
       }
-      if (request.hasNext()) {
-        // Requests take turns, so a single load waits for one reply of each batch, not for all.
-        requests.add(request);
-      } else {
-        queuedOidCount -= request.weight;
-      }
+      requeueRequest(request);
     } while (canRead() && !hasPassed(deadlineNanos));
     if (canRead() && !stepQueued) {
       stepQueued = true;
@@ -194,7 +250,15 @@ final class LoadQueue {
   }
 
   private boolean canRead() {
-    return !requests.isEmpty() && diskReadCount < MAX_DISK_READS && connection.isWritable();
+    return !requests.isEmpty() && canReadDisk() && connection.isWritable(Lane.BULK);
+  }
+
+  /** While memory is scarce, it reads only what it can send at once. */
+  private boolean canReadDisk() {
+    return diskReadCount == 0
+        || (diskReadCount < MAX_DISK_READS
+            && (!connection.getWindowPool().isScarce()
+                || diskReadCount * connection.getFrameBytes() < connection.getCredit(Lane.BULK)));
   }
 
   private boolean hasPassed(long deadlineNanos) {
@@ -209,13 +273,12 @@ final class LoadQueue {
     }
     diskReadCount += DISK_READS_PER_TASK;
     context.counters().diskLoads.increment();
-    context
-        .loadExecutor()
-        .execute(
-            () -> {
-              Message result = runBlocking(task, request.snapshotTid);
-              connection.getScheduler().execute(() -> completeTask(request, result));
-            });
+    reads
+        .objects()
+        .submitRead(
+            MAX_TASK_REPLY_BYTES,
+            () -> runBlocking(task, request.snapshotTid),
+            result -> completeTask(request, result));
   }
 
   private @Nullable Message runIfResident(ReadTask task) {
@@ -247,7 +310,7 @@ final class LoadQueue {
     for (int size = 0;
         request.hasNext()
             && size < REPLY_BYTES
-            && diskReadCount < MAX_DISK_READS
+            && canReadDisk()
             && (size == 0 || !hasPassed(deadlineNanos)); ) {
       long oid = request.oids[request.nextIndex++];
       Version version = loadIfResident(oid, request.snapshotTid);
@@ -275,18 +338,80 @@ final class LoadQueue {
   private void readDisk(Request request, long oid) {
     diskReadCount++;
     context.counters().diskLoads.increment();
-    context
-        .loadExecutor()
-        .execute(
-            () -> {
-              long versionBytes = estimateLoadBytes(oid, request.snapshotTid);
-              if (versionBytes <= ReplyMemory.UNCOUNTED_BYTES) {
-                Message reply = loadBlocking(oid, request.snapshotTid);
-                connection.getScheduler().execute(() -> completeDiskRead(request, reply));
-              } else {
-                connection.getScheduler().execute(() -> awaitMemory(request, oid, versionBytes));
-              }
-            });
+    reads
+        .objects()
+        .submitRead(
+            ObjectStore.MAX_RESIDENT_BYTES,
+            () -> readBlocking(request, oid),
+            result -> completeDiskRead(request, oid, result));
+  }
+
+  private DiskResult readBlocking(Request request, long oid) {
+    if (estimateLoadBytes(oid, request.snapshotTid) <= connection.getFrameBytes()) {
+      return new Reply(loadBlocking(oid, request.snapshotTid));
+    }
+    VersionParts parts = VersionParts.open(store, oid, request.snapshotTid);
+    return parts == null ? new Unreadable() : new LargeVersion(request, oid, parts);
+  }
+
+  private void completeDiskRead(Request request, long oid, DiskResult result) {
+    diskReadCount--;
+    switch (result) {
+      case Reply(Message reply) -> send(request, reply);
+      case LargeVersion version -> {
+        request.largeCount++;
+        largeVersions.add(version);
+      }
+      case Unreadable _ -> repairVersion(request, oid);
+    }
+    onProgress.run();
+  }
+
+  /** Only a whole load repairs a record. Its size may be unknown, so it runs alone. */
+  private void repairVersion(Request request, long oid) {
+    diskReadCount++;
+    reads
+        .peers()
+        .submitRead(
+            Limits.MAX_OBJECT_BYTES,
+            () -> new Reply(loadBlocking(oid, request.snapshotTid)),
+            result -> completeDiskRead(request, oid, result));
+  }
+
+  private void sendLargeVersions() {
+    while (senders.size() < MAX_TRANSFERS && !largeVersions.isEmpty()) {
+      LargeVersion version = largeVersions.remove();
+      if (checkSnapshot(version.request())) {
+        senders.put(version, createSender(version));
+      } else {
+        endLargeVersion(version, true);
+      }
+    }
+    if (!senders.isEmpty()) {
+      senders.values().forEach(PartSender::sendNextPart);
+    }
+  }
+
+  private PartSender createSender(LargeVersion version) {
+    return new PartSender(
+        connection,
+        version.request().id,
+        version.parts().createHeader(),
+        version.parts().getTotalBytes(),
+        reads.objects(),
+        version.parts(),
+        complete -> endLargeVersion(version, complete),
+        onProgress);
+  }
+
+  private void endLargeVersion(LargeVersion version, boolean answered) {
+    Request request = version.request();
+    senders.remove(version);
+    if (!answered && checkSnapshot(request)) {
+      repairVersion(request, version.oid());
+    }
+    request.largeCount--;
+    requeueRequest(request);
   }
 
   private long estimateLoadBytes(long oid, long snapshotTid) {
@@ -295,15 +420,6 @@ final class LoadQueue {
     } catch (DamagedRecordException | UncheckedIOException _) {
       return Limits.MAX_OBJECT_BYTES; // The load repairs or reports it.
     }
-  }
-
-  private void awaitMemory(Request request, long oid, long versionBytes) {
-    memory.addRead(
-        versionBytes,
-        context.loadExecutor(),
-        () -> loadBlocking(oid, request.snapshotTid),
-        reply -> completeDiskRead(request, reply));
-    onProgress.run();
   }
 
   private Message loadBlocking(long oid, long snapshotTid) {
@@ -320,20 +436,24 @@ final class LoadQueue {
     return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read " + subject + ": " + failure);
   }
 
-  private void completeDiskRead(Request request, Message reply) {
-    diskReadCount--;
-    send(request, reply);
-    onProgress.run();
+  private void send(Request request, Message reply) {
+    if (checkSnapshot(request)) {
+      request.refused = reply instanceof Refused;
+      connection.send(request.id, reply);
+    }
   }
 
-  /** The horizon is checked after the read, which reclamation may have raced with. */
-  private void send(Request request, Message reply) {
-    if (request.refused) {
-      return;
+  /**
+   * Returns whether what has been read for {@code request} may be sent, and otherwise refuses it.
+   * The horizon is checked after the read, which reclamation may have raced with.
+   */
+  private boolean checkSnapshot(Request request) {
+    Refused tooOld =
+        request.refused ? null : context.state().get().findSnapshotError(request.snapshotTid);
+    if (tooOld != null) {
+      request.refused = true;
+      connection.send(request.id, tooOld);
     }
-    Refused tooOld = context.state().get().findSnapshotError(request.snapshotTid);
-    Message message = tooOld == null ? reply : tooOld;
-    request.refused = message instanceof Refused;
-    connection.send(request.id, message);
+    return !request.refused;
   }
 }

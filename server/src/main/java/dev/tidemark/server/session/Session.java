@@ -1,9 +1,13 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.stream.ReassemblingSink;
+import dev.tidemark.protocol.stream.TransferSink;
+import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.Role;
@@ -11,23 +15,24 @@ import java.util.function.Consumer;
 
 /**
  * What client and control sessions share: loads, requests that complete on other threads, and
- * back-pressure. A session stops reading while too many requests are open. The connection's
- * scheduler owns it.
+ * uploads. A session never stops reading, so that credit and pings always arrive; it refuses
+ * requests beyond its limits. The connection's scheduler owns it.
  */
 abstract sealed class Session implements ConnectionHandler permits ClientSession, ControlSession {
-  /** The heap of an open read, besides the arrays of its request. */
-  private static final int READ_OVERHEAD_BYTES = 128;
+  /** The heap of an open request, beside its arrays. */
+  private static final int REQUEST_OVERHEAD_BYTES = 128;
 
-  private static final int MAX_OPEN_READ_BYTES = 512 << 10;
+  /** So many more requests may end or renew others, which a refusal would prolong. */
+  private static final int SMALL_REQUEST_FACTOR = 4;
 
   final Connection connection;
   final SessionContext context;
-  final ReplyMemory memory;
+  final ReadQueues.Clients reads;
+  final RequestQueue requests;
   final LoadQueue loads;
   private final int maxOpenRequests;
   private int openRequestCount;
-  private long openReadBytes;
-  private boolean reading = true;
+  private int heldReplyCount;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -35,8 +40,9 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     this.connection = connection;
     this.context = context;
     this.maxOpenRequests = maxOpenRequests;
-    this.memory = new ReplyMemory(connection, context.budgets(), this::flushSoon);
-    this.loads = new LoadQueue(connection, context, jobs, memory, this::flush, this::flushSoon);
+    this.reads = context.reads().openClients(connection.getScheduler());
+    this.requests = new RequestQueue(connection, this::flushSoon);
+    this.loads = new LoadQueue(connection, context, jobs, reads, this::flush, this::flushSoon);
   }
 
   /** Sends the subclass's pending messages, and returns how many replies it still holds. */
@@ -58,13 +64,45 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
                 });
   }
 
-  /** Returns the callback with which {@link #memory} answers a request of {@code requestBytes}. */
-  final Consumer<Message> openRead(long requestId, long requestBytes) {
-    openReadBytes += READ_OVERHEAD_BYTES + requestBytes;
-    return reply -> {
-      openReadBytes -= READ_OVERHEAD_BYTES + requestBytes;
-      connection.send(requestId, reply);
-    };
+  /** Returns whether another request may be opened, and refuses it if not. */
+  final boolean checkCapacity(long requestId, Message request) {
+    int limit =
+        request instanceof Message.Bulk ? maxOpenRequests : SMALL_REQUEST_FACTOR * maxOpenRequests;
+    boolean available = openRequestCount + heldReplyCount < limit;
+    if (!available) {
+      connection.send(
+          requestId,
+          new Refused(
+              ErrorCode.OVERLOADED, "The connection has " + limit + " unanswered requests"));
+    }
+    return available;
+  }
+
+  /** Returns the heap that the subclass holds for the remote end. */
+  long getHeldBytes() {
+    return 0;
+  }
+
+  final boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public final TransferSink openSink(
+      long requestId, Class<? extends Message> type, int totalBytes) {
+    long maxBytes = HeapShare.UPLOADS.getBytes(context.settings().heapBytes());
+    if (totalBytes > maxBytes) {
+      connection.send(
+          requestId,
+          new Refused(
+              ErrorCode.INVALID_REQUEST,
+              "The request has %s bytes; this server's heap allows %s"
+                  .formatted(totalBytes, maxBytes)));
+      return TransferSink.DISCARD;
+    }
+    return checkRole(requestId, Role.WRITE)
+        ? new ReassemblingSink(message -> onMessage(requestId, message))
+        : TransferSink.DISCARD;
   }
 
   /** Returns whether the remote end has {@code role}, and refuses the request if it has not. */
@@ -85,20 +123,15 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     if (closed) {
       return;
     }
-    memory.startReads();
+    requests.startRequests();
     loads.advance();
-    int heldReplyCount = advance();
-    connection.setQueuedRequestBytes(loads.getQueuedBytes() + openReadBytes);
+    heldReplyCount = advance();
+    connection.setHandlerBytes(
+        loads.getQueuedBytes()
+            + requests.getQueuedBytes()
+            + getHeldBytes()
+            + (long) REQUEST_OVERHEAD_BYTES * heldReplyCount);
     connection.flush();
-    boolean hasCapacity =
-        !loads.isFull()
-            && openReadBytes < MAX_OPEN_READ_BYTES
-            && openRequestCount + heldReplyCount < maxOpenRequests
-            && connection.isOrderedWritable();
-    if (hasCapacity != reading) {
-      reading = hasCapacity;
-      connection.setReading(hasCapacity);
-    }
   }
 
   /** Flushes behind the tasks already submitted, so that their replies share one write. */
@@ -141,6 +174,6 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
   @Override
   public void onClosed(String reason) {
     closed = true;
-    memory.close();
+    reads.close();
   }
 }

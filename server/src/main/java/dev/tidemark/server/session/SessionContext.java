@@ -7,10 +7,10 @@ import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.commit.PrimaryRouter;
+import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -20,16 +20,13 @@ import java.util.function.Supplier;
 public record SessionContext(
     ServerSettings settings,
     ServerEnvironment environment,
-    Executor loadExecutor,
-    Executor catchUpExecutor,
+    ReadQueues reads,
     Supplier<ReplicatedState> state,
     ChangeTail tail,
     CatchUpReader catchUpReader,
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
-    SessionBudgets budgets,
-    LargeRecords largeRecords,
     SuccessorTable successors,
     LongSupplier claimedOid,
     AtomicInteger clientCount,

@@ -7,6 +7,8 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
+import dev.tidemark.protocol.stream.TransferSink;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -159,7 +161,7 @@ public final class SessionGroup {
 
   /** A client that has no other server stays, and is served as well as this server can. */
   private void adviseIfDegraded(Connection connection) {
-    if (context.environment().log().isDegraded() && connection.isOrderedWritable()) {
+    if (context.environment().log().isDegraded() && connection.isWritable(Lane.ORDERED)) {
       connection.send(0, new Message.Degraded());
       connection.flush();
     }
@@ -233,7 +235,7 @@ public final class SessionGroup {
     private void sendIdentity(long requestId) {
       if (context.state().get().findClusterId() != null) {
         connection.send(requestId, context.createIdentity());
-        if (connection.isWritable()) {
+        if (connection.isWritable(Lane.ORDERED)) {
           connection.flush();
         } else {
           connection.close();
@@ -245,6 +247,13 @@ public final class SessionGroup {
 
     void refuse(String reason) {
       Session.close(connection, ErrorCode.UNAVAILABLE, reason);
+    }
+
+    @Override
+    public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+      return session == null
+          ? ConnectionHandler.super.openSink(requestId, type, totalBytes)
+          : session.openSink(requestId, type, totalBytes);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.base.HeapShare;
+import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.protocol.wire.Frames;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ public final class ChangeTail {
   /**
    * Returns about {@code maxBytes} of the records after {@code afterTid}, which is below {@link
    * #getLastTid}, or null if they are no longer in memory. A batch above {@link
-   * Frames#LARGE_FRAME_BYTES} is one record, if {@code maxBytes} is below that.
+   * InvalidationRecords#MAX_BATCH_BYTES} is one record, if {@code maxBytes} is below that.
    */
   public synchronized @Nullable Invalidations read(long afterTid, int maxBytes) {
     Invalidations batch = lastBatch;
@@ -78,7 +78,7 @@ public final class ChangeTail {
     int found = Arrays.binarySearch(tids, 0, lastIndex + 1, afterTid);
     int first = found >= 0 ? found : -found - 2;
     int last = findFirstEndingAtOrAfter(ends[first] + maxBytes);
-    if (ends[last] - ends[first] > Frames.LARGE_FRAME_BYTES && last > first + 1) {
+    if (ends[last] - ends[first] > InvalidationRecords.MAX_BATCH_BYTES && last > first + 1) {
       last--;
     }
     batch =

@@ -15,7 +15,6 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.PeerBackedChangeLog.BatchReply;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.control.ControlClient;
@@ -81,7 +80,6 @@ class PeerBackedChangeLogTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 223, message = "requests sent to the slow peer", race = true)
   void fastPeerIsPreferredToASlowPeer() {
     replyDelay = Duration.ofMillis(200);
     nextReply.complete(BATCH);

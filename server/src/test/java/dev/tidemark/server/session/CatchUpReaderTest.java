@@ -42,13 +42,18 @@ class CatchUpReaderTest {
 
   @Test
   void tidThatThePeerMayRetainIsRefused() {
-    assertThatThrownBy(() -> reader.findTid(restoredTid + 8)).isInstanceOf(ControlException.class);
+    assertThatThrownBy(() -> findTid(reader, restoredTid + 8)).isInstanceOf(ControlException.class);
   }
 
   @Test
   void tidsUpToTheRestoreNeedNoPeer() {
-    assertThat(reader.findTid(SHARED_TID)).isEqualTo(SHARED_TID);
-    assertThat(reader.findTid(restoredTid)).isEqualTo(restoredTid);
-    assertThat(reader.readBatchFromAnyServer(SHARED_TID)).isNull();
+    assertThat(findTid(reader, SHARED_TID)).isEqualTo(SHARED_TID);
+    assertThat(findTid(reader, restoredTid)).isEqualTo(restoredTid);
+    assertThat(reader.readBatch(SHARED_TID)).isNull();
+    assertThat(reader.readBatchFromPeers(SHARED_TID)).isNull();
+  }
+
+  private static long findTid(CatchUpReader reader, long minimumTid) {
+    return reader.findTidLocally(minimumTid).orElseGet(() -> reader.findTidOnPeers(minimumTid));
   }
 }

@@ -6,7 +6,6 @@ import com.sun.management.ThreadMXBean;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.ChangeTail;
-import dev.tidemark.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -42,16 +41,6 @@ class HeapTotalTest {
     assertFits(HeapShare.SUCCESSORS, tableBytes);
     assertThat(table.findSuccessor(highestOid)).isEqualTo(7);
     assertThat(table.findSuccessor(highestOid >> 1)).isEqualTo(SuccessorTable.NONE);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 172, message = "bytes of LARGE_REPLIES and the other budgets")
-  void replyAboveItsBudgetFits() {
-    long replyBytes = 30 << 20;
-    MemoryBudget budget = new SessionBudgets(HEAP_BYTES).largeReplies;
-    boolean granted = budget.reserveMemory(replyBytes, () -> {}).isGranted();
-
-    assertFits(HeapShare.LARGE_REPLIES, granted ? replyBytes : 0);
   }
 
   private static void assertFits(HeapShare share, long usedBytes) {

@@ -12,6 +12,7 @@ import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.VersionPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -197,6 +198,11 @@ public final class SegmentObjectStore implements ObjectStore {
   @Override
   public @Nullable Version loadIfResident(long oid, long snapshotTid) {
     return reader.readVersion(oid, snapshotTid, false);
+  }
+
+  @Override
+  public @Nullable VersionPart loadPart(long oid, long snapshotTid, int offset, int maxBytes) {
+    return reader.readPart(oid, snapshotTid, offset, maxBytes);
   }
 
   @Override

@@ -8,15 +8,18 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.VersionPart;
 import dev.tidemark.tree.NodeLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class VersionReader {
   /** A walk that long is too slow for an event loop. */
   private static final int MAX_RESIDENT_READS = 64;
+
+  /** {@code header} is null if it is unreadable, or if there is no record. */
+  private record Location(long address, @Nullable RecordHeader header, long endTid) {}
 
   private final StoreState store;
 
@@ -76,19 +82,69 @@ final class VersionReader {
     if (Math.abs(page.getTid(oid)) <= snapshotTid) {
       return estimateRecordBytes(address);
     }
-    for (long endTid = Version.OPEN; address != RecordAddress.NONE; ) {
-      RecordHeader header = readHeader(address, oid, endTid);
-      if (header == null) {
-        return Limits.MAX_OBJECT_BYTES;
+    Location location = locateVersion(oid, address, snapshotTid);
+    if (location.header() == null) {
+      return location.address() == RecordAddress.NONE ? 0 : Limits.MAX_OBJECT_BYTES;
+    }
+    return estimateRecordBytes(location.address());
+  }
+
+  /** Implements {@link ObjectStore#loadPart}. */
+  @Nullable VersionPart readPart(long oid, long snapshotTid, int offset, int maxBytes) {
+    while (true) {
+      long currentTid = Math.abs(store.index.getTid(oid));
+      long address = store.index.getAddress(oid);
+      Location location = locateVersion(oid, address, snapshotTid);
+      RecordHeader header = location.header();
+      // As in walkChain, a reused file could hold an intact older record at the same offset.
+      boolean valid =
+          header != null && (location.address() != address || header.tid() >= currentTid);
+      VersionPart part = valid ? readPart(location, offset, maxBytes) : null;
+      if (part != null || store.index.getAddress(oid) == address) {
+        return part;
       }
-      if (header.tid() <= snapshotTid) {
-        return estimateRecordBytes(address);
+    }
+  }
+
+  private @Nullable VersionPart readPart(Location location, int offset, int maxBytes) {
+    RecordHeader header = Objects.requireNonNull(location.header());
+    Segment segment = store.segments.findSegment(location.address());
+    if (segment == null || offset > header.length() || RecordAddress.isPatch(location.address())) {
+      return null;
+    }
+    long fileOffset =
+        RecordAddress.getOffset(location.address()) + header.getHeaderBytes() + offset;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment bytes = arena.allocate(Math.min(maxBytes, header.length() - offset));
+      if (bytes.byteSize() > 0 && segment.readBytes(bytes, fileOffset, true) < bytes.byteSize()) {
+        return null;
+      }
+      return new VersionPart(
+          header.tid(),
+          location.endTid(),
+          header.length(),
+          header.payloadChecksum(),
+          bytes.toArray(ValueLayout.JAVA_BYTE));
+    } catch (DamagedRecordException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Reads headers from the record at {@code address} back to the version at {@code snapshotTid}.
+   */
+  private Location locateVersion(long oid, long address, long snapshotTid) {
+    long endTid = Version.OPEN;
+    while (address != RecordAddress.NONE) {
+      RecordHeader header = readHeader(address, oid, endTid);
+      if (header == null || header.tid() <= snapshotTid) {
+        return new Location(address, header, endTid);
       }
       header = followSkipPointers(header, snapshotTid, true);
       endTid = header.tid();
       address = header.previousAddress();
     }
-    return 0;
+    return new Location(address, null, endTid);
   }
 
   private static long estimateRecordBytes(long address) {

@@ -21,7 +21,8 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.Connector;
-import dev.tidemark.transport.tls.Role;
+import dev.tidemark.transport.ForwardingConnection;
+import dev.tidemark.transport.ForwardingHandler;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +113,7 @@ final class ClientMonitor implements Connector, SessionObserver {
     }
   }
 
-  private final class Tap implements ConnectionHandler {
+  private final class Tap extends ForwardingHandler {
     private final ConnectionHandler handler;
     private final TrueHistory serverHistory;
     private final String address;
@@ -205,13 +206,8 @@ final class ClientMonitor implements Connector, SessionObserver {
     }
 
     @Override
-    public void onReadComplete() {
-      handler.onReadComplete();
-    }
-
-    @Override
-    public void onWritable() {
-      handler.onWritable();
+    protected ConnectionHandler getDelegate() {
+      return handler;
     }
 
     @Override
@@ -221,7 +217,15 @@ final class ClientMonitor implements Connector, SessionObserver {
     }
   }
 
-  private record TappedConnection(Connection connection, Tap tap) implements Connection {
+  private static final class TappedConnection extends ForwardingConnection {
+    private final Connection connection;
+    private final Tap tap;
+
+    TappedConnection(Connection connection, Tap tap) {
+      this.connection = connection;
+      this.tap = tap;
+    }
+
     @Override
     public void send(long requestId, Message message) {
       tap.onSend(message);
@@ -238,33 +242,8 @@ final class ClientMonitor implements Connector, SessionObserver {
     }
 
     @Override
-    public Scheduler getScheduler() {
-      return connection.getScheduler();
-    }
-
-    @Override
-    public String getRemoteAddress() {
-      return connection.getRemoteAddress();
-    }
-
-    @Override
-    public Role getRemoteRole() {
-      return connection.getRemoteRole();
-    }
-
-    @Override
-    public void flush() {
-      connection.flush();
-    }
-
-    @Override
-    public boolean isWritable() {
-      return connection.isWritable();
-    }
-
-    @Override
-    public void setReading(boolean reading) {
-      connection.setReading(reading);
+    protected Connection getDelegate() {
+      return connection;
     }
   }
 }

@@ -45,5 +45,11 @@ final class ObservedStore extends ForwardingObjectStore {
   }
 
   @Override
+  public long estimateLoadBytes(long oid, long snapshotTid) {
+    byte[] envelope = load(oid, snapshotTid).envelope();
+    return envelope == null ? 0 : envelope.length;
+  }
+
+  @Override
   public void close() {}
 }

@@ -12,7 +12,6 @@ import java.util.Set;
  * always present can mask the bugs that another one reveals.
  *
  * @param retentionShort whether history, changes and outcomes expire within the run
- * @param socketWindow the undelivered messages at which a connection stops being writable
  * @param slowProbability how often a message or task takes much longer than usual
  * @param wallClockFrozen makes TIDs consecutive, so that diverged histories reuse them
  */
@@ -28,7 +27,7 @@ record Scenario(
     List<Fault> faults,
     Duration lease,
     boolean retentionShort,
-    int socketWindow,
+    FlowScenario flow,
     long latencyNanos,
     double slowProbability,
     double preemptionProbability,
@@ -79,7 +78,7 @@ record Scenario(
         sick ? List.of() : List.copyOf(faults),
         Duration.ofMillis(random.choose(900, 3000)),
         random.isHit(0.4),
-        random.choose(2, 8, 1000),
+        FlowScenario.create(random),
         random.choose(50_000, 500_000, 3_000_000),
         sick ? 0 : random.choose(0.0005, 0.005, 0.03),
         random.choose(0.0, 0.1, 0.5),

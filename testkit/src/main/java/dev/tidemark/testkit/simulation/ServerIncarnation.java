@@ -1,6 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
@@ -30,6 +31,7 @@ final class ServerIncarnation implements LogListener {
 
   final SimulatedProcess process;
   final ReplicatedLog log;
+  final WindowPool windowPool;
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final SimulatedServer server;
@@ -52,6 +54,7 @@ final class ServerIncarnation implements LogListener {
     memberId = settings.memberId();
     process = new SimulatedProcess(simulator, server.name);
     copyThread = process.createThread();
+    windowPool = new WindowPool(simulator.scenario.flow().poolBytes());
     log =
         new ObservedLog(
             new MicroRaftLog(settings, createReplicationEnvironment()), this::checkProposal);
@@ -66,7 +69,14 @@ final class ServerIncarnation implements LogListener {
     cluster.network.listen(
         process.name,
         new SimulatedNetwork.Listener(
-            () -> simulator.random.choose(eventLoops), connection -> core.accept(connection)));
+            () -> simulator.random.choose(eventLoops),
+            windowPool,
+            connection -> core.accept(connection)));
+  }
+
+  /** Returns the memory that requests and connections hold. */
+  long getHeldBytes() {
+    return windowPool.getUsedBytes() + core.getReadBytesInFlight();
   }
 
   ServerCore getCore() {

@@ -1,60 +1,82 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
-import dev.tidemark.protocol.Message.Bulk;
+import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.stream.OutgoingTransfer;
+import dev.tidemark.protocol.stream.TransferSink;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
-import dev.tidemark.transport.tls.Role;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import dev.tidemark.transport.ForwardingConnection;
+import dev.tidemark.transport.ForwardingHandler;
+import dev.tidemark.transport.socket.ConnectionSettings;
+import dev.tidemark.transport.socket.SocketConnection;
+import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a connection. Messages are delayed but keep their order, except that any later message
- * may overtake a {@link Bulk} one. Too many undelivered messages make the sender unwritable.
+ * One end of a connection: the real {@link SocketConnection}, with its framing and credit, over a
+ * {@link SimulatedSocket}. It traces the messages, and reports the failures that the real one only
+ * logs.
  */
-final class SimulatedConnection implements Connection {
-  private record Frame(long requestId, Message message, boolean chunked) {}
-
+final class SimulatedConnection extends ForwardingConnection {
   private final Simulator simulator;
-  private final SimulatedNetwork network;
-  private final String listenAddress;
   private final SimulatedThread thread;
-  private final Function<Connection, ConnectionHandler> handlerFactory;
-  private final List<Frame> unflushed = new ArrayList<>();
-  private final Queue<Frame> inbox = new ArrayDeque<>();
-  private @Nullable ConnectionHandler handler;
-  private @Nullable SimulatedConnection peer;
-  private long lastArrivalNanos;
-  private int undeliveredCount;
-  private int undeliveredChunkedCount;
-  private boolean reading = true;
-  private boolean deliveryScheduled;
-  private boolean peerClosed;
-  private boolean closed;
+  private final SimulatedSocket socket;
+  private final SocketConnection connection;
   private boolean skipNextInvalidations;
+  private long lastChunkRequestId;
+  private int openTransferCount;
+  private boolean writableEventAwaited;
 
   SimulatedConnection(
       Simulator simulator,
       SimulatedNetwork network,
       String listenAddress,
+      String remoteAddress,
       SimulatedThread thread,
+      ConnectionSettings settings,
       Function<Connection, ConnectionHandler> handlerFactory) {
     this.simulator = simulator;
-    this.network = network;
-    this.listenAddress = listenAddress;
     this.thread = thread;
-    this.handlerFactory = handlerFactory;
+    connection =
+        new SocketConnection(
+            thread,
+            remoteAddress,
+            settings,
+            _ -> new Monitor(handlerFactory.apply(this)),
+            reason -> {
+              network.onConnectionClosed(this);
+              checkCloseReason(reason);
+            });
+    socket =
+        new SimulatedSocket(
+            simulator,
+            thread,
+            connection::handleReadiness,
+            () -> network.getBlockedNanos(listenAddress, remoteAddress, thread.process.name));
   }
 
-  void pairWith(SimulatedConnection other) {
-    peer = other;
-    other.peer = this;
+  /** Starts the end that has opened the connection, on its thread. */
+  void startOutgoing(@Nullable SimulatedConnection acceptedEnd) {
+    connection.createHandler();
+    if (acceptedEnd == null) {
+      reset(simulator.nextDelayNanos(simulator.scenario.latencyNanos()));
+      return;
+    }
+    socket.pairWith(acceptedEnd.socket);
+    thread.execute(() -> connection.start(socket, null));
+    acceptedEnd.thread.execute(() -> acceptedEnd.connection.start(acceptedEnd.socket, null));
+  }
+
+  @Override
+  protected Connection getDelegate() {
+    return connection;
   }
 
   @Override
@@ -63,106 +85,60 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public String getRemoteAddress() {
-    return peer == null ? "nobody" : peer.thread.process.name;
-  }
-
-  @Override
-  public Role getRemoteRole() {
-    return Role.SERVER;
-  }
-
-  @Override
   public void send(long requestId, Message message) {
-    if (closed || !thread.process.isAlive()) {
-      return;
-    }
-    boolean chunked =
-        message instanceof Bulk && !simulator.isHealed() && simulator.random.isHit(0.25);
     Message sent = message;
     if (skipNextInvalidations && message instanceof Invalidations batch) {
       skipNextInvalidations = false;
       simulator.count(Coverage.STREAM_GAP);
       sent = new Invalidations(batch.lastTid(), batch.lastTid(), new byte[0]);
     }
-    unflushed.add(new Frame(requestId, sent, chunked));
-    undeliveredCount++;
-    undeliveredChunkedCount += chunked ? 1 : 0;
-    if (undeliveredCount == simulator.scenario.socketWindow()) {
-      simulator.count(Coverage.BLOCKED_SOCKET);
+    if (connection.getCredit(Objects.requireNonNullElse(Lane.findLane(sent), Lane.ORDERED)) == 0) {
+      simulator.count(Coverage.EXHAUSTED_CREDIT);
     }
+    connection.send(requestId, sent);
   }
 
   @Override
-  public void flush() {
-    SimulatedConnection receiver = peer;
-    if (unflushed.isEmpty() || receiver == null) {
-      return;
+  public OutgoingTransfer openTransfer(long requestId, Message header, int arrayBytes) {
+    simulator.count(header instanceof Loaded ? Coverage.OBJECT_IN_PARTS : Coverage.BATCH_IN_PARTS);
+    return new CountedTransfer(connection.openTransfer(requestId, header, arrayBytes), arrayBytes);
+  }
+
+  @Override
+  public boolean isWritable(Lane lane) {
+    boolean writable = connection.isWritable(lane);
+    writableEventAwaited |= !writable;
+    return writable;
+  }
+
+  /** Describes what this end still has to send, or returns null. */
+  @Nullable String findObstacle() {
+    if (connection.getUnsentBytes() > 0) {
+      return "has " + connection.getUnsentBytes() + " unsent bytes";
     }
-    long delayNanos = computeArrivalDelayNanos();
-    for (Frame frame : unflushed) {
-      long extraNanos = frame.chunked() ? simulator.random.nextDurationNanos(1, 60) : 0;
-      long arrivalNanos = lastArrivalNanos;
-      simulator.schedule(
-          delayNanos + extraNanos,
-          () -> {
-            if (frame.chunked() && lastArrivalNanos > arrivalNanos) {
-              simulator.count(Coverage.OVERTAKEN_MESSAGE);
-            }
-            receiver.inbox.add(frame);
-            receiver.scheduleDelivery();
-          });
+    if (openTransferCount > 0) {
+      return "has an incomplete transfer";
     }
-    unflushed.clear();
+    return writableEventAwaited ? "has not become writable" : null;
   }
 
-  @Override
-  public boolean isWritable() {
-    return undeliveredCount < simulator.scenario.socketWindow();
+  boolean isQuiescent() {
+    return socket.isQuiescent();
   }
 
-  @Override
-  public boolean isOrderedWritable() {
-    return undeliveredCount - undeliveredChunkedCount < simulator.scenario.socketWindow();
-  }
-
-  @Override
-  public void setReading(boolean reading) {
-    this.reading = reading;
-    scheduleDelivery();
-  }
-
-  @Override
-  public void close() {
-    if (!closed) {
-      flush();
-      abort(0);
-    }
-  }
-
-  /** Closes without flushing. The peer learns of it after the messages in flight and a delay. */
+  /** Ends the connection of a dead process. The peer learns of it after {@code extraDelayNanos}. */
   void abort(long extraDelayNanos) {
-    if (closed) {
-      return;
-    }
-    closed = true;
-    unflushed.clear();
-    network.onConnectionClosed(this);
-    thread.execute(() -> getHandler().onClosed("closed"));
-    SimulatedConnection receiver = peer;
-    if (receiver != null) {
-      simulator.schedule(
-          computeArrivalDelayNanos() + extraDelayNanos,
-          () -> {
-            receiver.peerClosed = true;
-            receiver.scheduleDelivery();
-          });
-    }
+    socket.close(extraDelayNanos);
   }
 
   /** Fails this end after {@code delayNanos}, and discards what it has not read. */
   void reset(long delayNanos) {
-    thread.schedule(delayNanos, () -> abort(simulator.random.nextDurationNanos(1, 3000)));
+    thread.schedule(
+        delayNanos,
+        () -> {
+          socket.close(simulator.random.nextDurationNanos(1, 3000));
+          connection.abort("Connection reset");
+        });
   }
 
   /** Imitates a server that omits one batch of invalidations; the client must notice (I5). */
@@ -170,72 +146,107 @@ final class SimulatedConnection implements Connection {
     skipNextInvalidations = true;
   }
 
-  private long computeArrivalDelayNanos() {
-    long arrivalNanos =
-        simulator.getNanos() + simulator.nextDelayNanos(simulator.scenario.latencyNanos());
-    lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
-    return lastArrivalNanos - simulator.getNanos();
+  private void checkCloseReason(String reason) {
+    simulator.trace(
+        () ->
+            "%s closed its connection with %s: %s"
+                .formatted(thread.process.name, getRemoteAddress(), reason));
+    simulator.check(
+        !reason.startsWith("Unexpected "),
+        () -> "A connection of %s failed: %s".formatted(thread.process.name, reason));
   }
 
-  private void scheduleDelivery() {
-    if (!deliveryScheduled && !closed && (peerClosed || (reading && !inbox.isEmpty()))) {
-      deliveryScheduled = true;
-      thread.execute(this::deliverMessages);
+  private final class CountedTransfer implements OutgoingTransfer {
+    private final OutgoingTransfer transfer;
+    private int missingBytes;
+
+    CountedTransfer(OutgoingTransfer transfer, int arrayBytes) {
+      this.transfer = transfer;
+      missingBytes = arrayBytes;
+      openTransferCount++;
+    }
+
+    @Override
+    public boolean needsPart() {
+      return transfer.needsPart();
+    }
+
+    @Override
+    public void writePart(ByteBuffer part) {
+      missingBytes -= part.remaining();
+      openTransferCount -= missingBytes == 0 ? 1 : 0;
+      transfer.writePart(part);
+    }
+
+    @Override
+    public void cancel() {
+      openTransferCount--;
+      transfer.cancel();
     }
   }
 
-  private void deliverMessages() {
-    SimulatedConnection sender = Objects.requireNonNull(peer);
-    long blockedNanos =
-        network.getBlockedNanos(listenAddress, getRemoteAddress(), thread.process.name);
-    if (blockedNanos > 0) {
-      thread.schedule(blockedNanos, this::deliverMessages);
-      return;
+  private final class Monitor extends ForwardingHandler {
+    private final ConnectionHandler handler;
+
+    Monitor(ConnectionHandler handler) {
+      this.handler = handler;
     }
-    for (int count = simulator.random.nextInt(1, 8);
-        count > 0 && reading && !closed && !inbox.isEmpty();
-        count--) {
-      Frame frame = inbox.remove();
-      sender.onDelivered(frame);
+
+    @Override
+    protected ConnectionHandler getDelegate() {
+      return handler;
+    }
+
+    @Override
+    public void onMessage(long requestId, Message message) {
       simulator.trace(
           () ->
               "%s <- %s #%s %s"
                   .formatted(
                       thread.process.name,
                       getRemoteAddress(),
-                      frame.requestId(),
-                      Traces.describeValue(frame.message())));
-      getHandler().onMessage(frame.requestId(), frame.message());
+                      requestId,
+                      Traces.describeValue(message)));
+      if (message instanceof Goodbye(ErrorCode code, String reason)) {
+        simulator.check(code != ErrorCode.MALFORMED_FRAME, () -> "A malformed frame: " + reason);
+      }
+      if (lastChunkRequestId != 0 && lastChunkRequestId != requestId) {
+        simulator.count(Coverage.OVERTAKEN_MESSAGE);
+      }
+      lastChunkRequestId = 0;
+      runChecked(() -> handler.onMessage(requestId, message));
     }
-    if (!closed) {
-      getHandler().onReadComplete();
-    }
-    deliveryScheduled = false;
-    if (peerClosed && (inbox.isEmpty() || !reading)) {
-      abort(0);
-    }
-    scheduleDelivery();
-  }
 
-  private void onDelivered(Frame frame) {
-    boolean wasWritable = isWritable();
-    boolean wasOrderedWritable = isOrderedWritable();
-    undeliveredCount--;
-    undeliveredChunkedCount -= frame.chunked() ? 1 : 0;
-    if (isWritable() != wasWritable || isOrderedWritable() != wasOrderedWritable) {
-      thread.execute(
-          () -> {
-            if (!closed) {
-              getHandler().onWritable();
-            }
-          });
+    @Override
+    public void onChunk(long requestId) {
+      lastChunkRequestId = requestId;
+      handler.onChunk(requestId);
     }
-  }
 
-  private ConnectionHandler getHandler() {
-    if (handler == null) {
-      handler = handlerFactory.apply(this);
+    @Override
+    public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+      simulator.count(Coverage.UPLOAD);
+      TransferSink sink = handler.openSink(requestId, type, totalBytes);
+      return simulator.deadlockPlanted ? new DeadlockingSink(sink) : sink;
     }
-    return handler;
+
+    @Override
+    public void onReadComplete() {
+      runChecked(handler::onReadComplete);
+    }
+
+    @Override
+    public void onWritable() {
+      writableEventAwaited = false;
+      runChecked(handler::onWritable);
+    }
+
+    private void runChecked(Runnable event) {
+      try {
+        event.run();
+      } catch (RuntimeException | AssertionError e) {
+        simulator.reportViolation("A handler threw " + e, e);
+      }
+    }
   }
 }

@@ -1,9 +1,11 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.replication.microraft.peer.PeerTransport.FrameHandler;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.socket.ConnectionSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedNetwork {
   /** A listening server. {@code acceptor} runs on the thread that {@code threads} supplied. */
   record Listener(
-      Supplier<SimulatedThread> threads, Function<Connection, ConnectionHandler> acceptor) {}
+      Supplier<SimulatedThread> threads,
+      WindowPool pool,
+      Function<Connection, ConnectionHandler> acceptor) {}
 
   /** A partition with {@code peersOnly} affects only the replicated log's connections. */
   private record Partition(String from, String to, boolean peersOnly, long endNanos) {}
@@ -45,13 +49,20 @@ final class SimulatedNetwork {
   }
 
   SimulatedConnection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    SimulatedConnection local = createEndpoint(address, (SimulatedThread) scheduler, _ -> handler);
+    FlowScenario flow = simulator.scenario.flow();
+    SimulatedThread thread = (SimulatedThread) scheduler;
+    SimulatedConnection local =
+        createEndpoint(address, address, thread, flow.createOutgoingSettings(), _ -> handler);
     Listener listener = listeners.get(address);
-    if (listener == null) {
-      local.reset(simulator.nextDelayNanos(simulator.scenario.latencyNanos()));
-    } else {
-      local.pairWith(createEndpoint(address, listener.threads().get(), listener.acceptor()));
-    }
+    local.startOutgoing(
+        listener == null
+            ? null
+            : createEndpoint(
+                address,
+                thread.process.name,
+                listener.threads().get(),
+                flow.createAcceptedSettings(listener.pool()),
+                listener.acceptor()));
     return local;
   }
 
@@ -153,6 +164,10 @@ final class SimulatedNetwork {
         && getBlockedNanos(second, second, first) == 0;
   }
 
+  List<SimulatedConnection> getOpenConnections() {
+    return openConnections;
+  }
+
   Optional<SimulatedConnection> chooseConnection() {
     return openConnections.isEmpty()
         ? Optional.empty()
@@ -170,6 +185,7 @@ final class SimulatedNetwork {
     }
     for (SimulatedConnection connection : List.copyOf(openConnections)) {
       if (connection.getScheduler().process.equals(process)) {
+        openConnections.remove(connection);
         connection.abort(powerLoss ? simulator.random.nextDurationNanos(100, 6000) : 0);
       }
     }
@@ -181,9 +197,13 @@ final class SimulatedNetwork {
 
   private SimulatedConnection createEndpoint(
       String address,
+      String remoteAddress,
       SimulatedThread thread,
+      ConnectionSettings settings,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    openConnections.add(new SimulatedConnection(simulator, this, address, thread, handlerFactory));
+    openConnections.add(
+        new SimulatedConnection(
+            simulator, this, address, remoteAddress, thread, settings, handlerFactory));
     return openConnections.getLast();
   }
 }

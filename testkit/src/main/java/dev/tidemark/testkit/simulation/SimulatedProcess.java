@@ -64,6 +64,10 @@ final class SimulatedProcess {
     return alive;
   }
 
+  boolean isIdle() {
+    return isRunning() && threads.stream().allMatch(SimulatedThread::isIdle);
+  }
+
   boolean isRunning() {
     return alive && simulator.getNanos() >= pauseEndNanos;
   }

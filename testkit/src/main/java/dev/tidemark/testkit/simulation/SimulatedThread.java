@@ -52,6 +52,10 @@ final class SimulatedThread implements Scheduler {
     }
   }
 
+  boolean isIdle() {
+    return !active;
+  }
+
   void stall(long durationNanos) {
     stallEndNanos = Math.max(stallEndNanos, simulator.getNanos() + durationNanos);
   }

@@ -44,7 +44,17 @@ public final class Simulation {
    * Runs {@code seed} on the calling thread, and passes each line of its trace to {@code trace}.
    */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
-    Simulator simulator = new Simulator(seed, trace);
+    return run(seed, new Simulator(seed, trace));
+  }
+
+  /** Runs {@code seed} with a {@link DeadlockingSink}. */
+  static Result runWithPlantedDeadlock(long seed) {
+    Simulator simulator = new Simulator(seed, null);
+    simulator.deadlockPlanted = true;
+    return run(seed, simulator);
+  }
+
+  private static Result run(long seed, Simulator simulator) {
     simulator.trace(simulator.scenario::toString);
     SimulatedCluster cluster = new SimulatedCluster(simulator);
     List<SimulatedClient> clients =
@@ -53,6 +63,8 @@ public final class Simulation {
             .toList();
     cluster.servers.forEach(SimulatedServer::start);
     clients.forEach(SimulatedClient::start);
+    FlowMonitor flowMonitor = new FlowMonitor(simulator, cluster);
+    flowMonitor.scheduleCheck();
     SimulatedOperator operator = new SimulatedOperator(simulator, cluster);
     operator.scheduleNextChange();
     if (simulator.scenario.kind() == RunKind.SICK_MINORITY) {
@@ -83,6 +95,7 @@ public final class Simulation {
       cluster.checkStores();
     }
     clients.forEach(client -> client.crash(false));
+    flowMonitor.checkMemoryIsReleased();
 
     Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
     for (Coverage situation : Coverage.values()) {

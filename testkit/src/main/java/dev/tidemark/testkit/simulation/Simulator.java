@@ -32,6 +32,9 @@ final class Simulator {
   final Scenario scenario;
   final ClockMonitor clockMonitor = new ClockMonitor(this);
 
+  /** Whether uploads go through a {@link DeadlockingSink}. */
+  boolean deadlockPlanted;
+
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final long[] coverageCounts = new long[Coverage.values().length];

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.time.Duration;
@@ -41,7 +42,9 @@ final class StrayServer {
                 List.of(ADDRESS, "stray1", "stray2"))
             : new Identity(ClusterIdentity.createInitial(clusterId), true, List.of(ADDRESS));
     SimulatedThread thread = new SimulatedProcess(simulator, ADDRESS).createThread();
-    network.listen(ADDRESS, new SimulatedNetwork.Listener(() -> thread, Handler::new));
+    network.listen(
+        ADDRESS,
+        new SimulatedNetwork.Listener(() -> thread, WindowPool.createUnlimited(), Handler::new));
   }
 
   private final class Handler implements ConnectionHandler {

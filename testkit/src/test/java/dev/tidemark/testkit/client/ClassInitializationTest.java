@@ -38,7 +38,7 @@ class ClassInitializationTest {
   private static final Pattern EXEMPT_CLASSES =
       Pattern.compile(
           "base\\.(io\\.|HeapShare)|transport\\.(tls\\.(Pem|TlsCredentials)"
-              + "|socket\\.(Server|BufferBudget|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
+              + "|socket\\.(Server|SocketListener|ExcessHandler|FreePorts|Libc|Epoll))");
 
   @Test
   void clientCommitsAfterAnOutOfMemoryErrorInAStaticInitializer() throws Exception {

@@ -9,6 +9,8 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,17 @@ class SimulationTest {
 
     assertThat(result.violation()).isNull();
     assertThat(result.coverage().get(Coverage.SICK_SERVER)).isPositive();
+  }
+
+  @Test
+  void plantedDeadlockIsFound() {
+    Optional<AssertionError> violation =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> Simulation.runWithPlantedDeadlock(seed).violation())
+            .filter(Objects::nonNull)
+            .findFirst();
+
+    assertThat(violation.orElseThrow()).hasMessageStartingWith("Deadlock: ");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.Role;
@@ -59,6 +60,13 @@ final class ExcessHandler implements ConnectionHandler {
             "The server is at its connection limit of %s; raise network.max_connections or its limit of open files"
                 .formatted(maxConnections)));
     connection.close();
+  }
+
+  @Override
+  public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+    return memberHandler == null
+        ? ConnectionHandler.super.openSink(requestId, type, totalBytes)
+        : memberHandler.openSink(requestId, type, totalBytes);
   }
 
   @Override

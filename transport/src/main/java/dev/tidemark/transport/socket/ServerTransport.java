@@ -1,11 +1,9 @@
 package dev.tidemark.transport.socket;
 
-import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.base.concurrent.Scheduler;
-import dev.tidemark.protocol.wire.FrameReader;
-import dev.tidemark.protocol.wire.Frames;
-import dev.tidemark.protocol.wire.ReassemblyBudget;
+import dev.tidemark.protocol.stream.FlowLimits;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -60,8 +58,8 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private final ExecutorService resolverExecutor =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("tidemark-resolver", task));
 
-  private final ReassemblyBudget budget = new ReassemblyBudget(HeapShare.UPLOADS.getBytes());
-  private final Map<ServerEventLoop, BufferBudget> bufferBudgets = new HashMap<>();
+  private final WindowPool pool = WindowPool.createForHeap(Runtime.getRuntime().maxMemory());
+  private final Map<ServerEventLoop, ConnectionSettings> settingsByLoop = new HashMap<>();
 
   /** Creates a transport that never polls, and logs the exceptions of scheduler tasks. */
   public ServerTransport(String threadName, int threadCount) {
@@ -83,7 +81,13 @@ public final class ServerTransport implements Connector, AutoCloseable {
       int threadCount,
       LongSupplier pollNanos,
       Consumer<Throwable> failureHandler) {
-    this(threadName, threadCount, pollNanos, failureHandler, Duration.ofSeconds(20));
+    this(
+        threadName,
+        threadCount,
+        pollNanos,
+        failureHandler,
+        FlowLimits.ACCEPTED,
+        Duration.ofSeconds(20));
   }
 
   ServerTransport(
@@ -91,16 +95,15 @@ public final class ServerTransport implements Connector, AutoCloseable {
       int threadCount,
       LongSupplier pollNanos,
       Consumer<Throwable> failureHandler,
+      FlowLimits limits,
       Duration stallTimeout) {
     this.threadName = threadName;
     this.stallTimeout = stallTimeout;
-    SharedArrays sharedArrays = new SharedArrays();
+
     try {
       for (int index = 0; index < threadCount; index++) {
         loops.add(new ServerEventLoop(threadName + "-" + index, pollNanos, failureHandler));
-        bufferBudgets.put(
-            loops.getLast(),
-            new BufferBudget(HeapShare.CONNECTIONS.getBytes() / threadCount, sharedArrays));
+        settingsByLoop.put(loops.getLast(), new ConnectionSettings(limits, pool, stallTimeout));
       }
     } catch (IOException failure) {
       close();
@@ -210,14 +213,13 @@ public final class ServerTransport implements Connector, AutoCloseable {
         new SocketConnection(
             loop,
             remoteAddress,
-            new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, budget),
+            Objects.requireNonNull(settingsByLoop.get(loop))
+                .withStallTimeout(admission.stallTimeout()),
             accepted -> admission.acceptor().apply(accepted, permit),
             reason -> {
               permit.releasePermit();
               logRefusal(remoteAddress, reason);
-            },
-            admission.stallTimeout());
-    connection.setBudget(Objects.requireNonNull(bufferBudgets.get(loop)));
+            });
     TlsCredentials credentials = admission.credentials();
     connection.setCredentials(credentials);
     try {
@@ -260,7 +262,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
     long dueNanos = nextRefusalLogNanos.get();
     long nowNanos = System.nanoTime();
     if ((reason.startsWith(ConnectionHandler.TLS_FAILURE_PREFIX)
-            || reason.equals(SocketConnection.EVICTION_REASON))
+            || reason.equals(ConnectionMemory.EVICTION_REASON))
         && nowNanos - dueNanos >= 0
         && nextRefusalLogNanos.compareAndSet(dueNanos, nowNanos + REFUSAL_LOG_INTERVAL_NANOS)) {
       LOGGER.warn(

@@ -1,9 +1,8 @@
 package dev.tidemark.transport.socket;
 
 import dev.tidemark.base.concurrent.Scheduler;
-import dev.tidemark.protocol.wire.FrameReader;
-import dev.tidemark.protocol.wire.Frames;
-import dev.tidemark.protocol.wire.ReassemblyBudget;
+import dev.tidemark.protocol.stream.FlowLimits;
+import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -61,11 +60,10 @@ final class SocketDialer {
         new SocketConnection(
             scheduler,
             address,
-            // Replies need no shared budget: the requests of this end bound them.
-            new FrameReader(Frames.MAX_FRAME_BYTES_TO_CLIENT, new ReassemblyBudget(Long.MAX_VALUE)),
+            new ConnectionSettings(
+                FlowLimits.OUTGOING, WindowPool.createUnlimited(), STALL_TIMEOUT),
             _ -> handler,
-            _ -> closeConnectingSocket(),
-            STALL_TIMEOUT);
+            _ -> closeConnectingSocket());
     connection.createHandler();
   }
 

@@ -36,9 +36,6 @@ public final class SocketListener implements AutoCloseable {
           "Cannot listen on " + address + ": " + SocketConnection.describeFailure(failure);
       throw new UncheckedIOException(message, new BindException(message));
     }
-    if (Libc.isSupported() && !UnsentByteLimit.applyToListeners(channel.socket().getLocalPort())) {
-      LOGGER.warn("Cannot set TCP_NOTSENT_LOWAT on {}; large replies may delay leases", address);
-    }
     thread = DaemonThreads.createThread(threadName, () -> acceptConnections(address, receiver));
     thread.start();
   }

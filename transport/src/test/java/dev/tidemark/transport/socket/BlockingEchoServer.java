@@ -1,18 +1,22 @@
 package dev.tidemark.transport.socket;
 
-import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
-import dev.tidemark.protocol.wire.FrameReader;
+import dev.tidemark.protocol.stream.FlowLimits;
+import dev.tidemark.protocol.stream.Multiplexer;
+import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.protocol.wire.BufferCache;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.Preamble;
-import dev.tidemark.protocol.wire.ReassemblyBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Semaphore;
 
 /** Answers each command with its own body, on the JDK's blocking sockets. */
@@ -48,32 +52,41 @@ final class BlockingEchoServer implements AutoCloseable {
   }
 
   private void serveConnection(Socket socket) {
-    FrameReader reader =
-        new FrameReader(Frames.MAX_FRAME_BYTES_TO_SERVER, new ReassemblyBudget(Long.MAX_VALUE));
-    FrameWriter writer = new FrameWriter();
-    ByteBuffer input = ByteBuffer.allocate(2 * Frames.MAX_FRAME_BYTES_TO_SERVER);
+    FrameWriter writer = new FrameWriter(new BufferCache());
+    Queue<Map.Entry<Long, AdminRequest>> requests = new ArrayDeque<>();
+    Multiplexer multiplexer =
+        new Multiplexer(
+            FlowLimits.OUTGOING,
+            WindowPool.createUnlimited(),
+            writer,
+            (requestId, message) -> requests.add(Map.entry(requestId, (AdminRequest) message)),
+            Runnable::run,
+            System::nanoTime);
+    ByteBuffer input = ByteBuffer.allocate(2 * Frames.MAX_FRAME_BYTES);
     try (socket) {
       socket.setTcpNoDelay(true);
       Preamble.read(ByteBuffer.wrap(socket.getInputStream().readNBytes(Preamble.BYTES)));
       while (true) {
         progressPermit.acquireUninterruptibly();
         progressPermit.release();
-        while (writer.getChunkedBytes() > 0) {
-          writer.writeChunk();
-        }
-        socket.getOutputStream().write(writer.takeBytes());
+        do {
+          multiplexer.writeQueuedFrames();
+          multiplexer.writeCredit();
+          socket.getOutputStream().write(writer.takeBytes());
+        } while (multiplexer.hasSendableFrame());
         int byteCount =
             socket.getInputStream().read(input.array(), input.position(), input.remaining());
         if (byteCount < 0) {
           return;
         }
         input.position(input.position() + byteCount).flip();
-        for (Message message = reader.read(input); message != null; message = reader.read(input)) {
-          AdminRequest request = (AdminRequest) message;
-          if (request.command().equals("disconnect")) {
-            return;
+        while (multiplexer.receiveFrame(input)) {
+          for (var request = requests.poll(); request != null; request = requests.poll()) {
+            if (request.getValue().command().equals("disconnect")) {
+              return;
+            }
+            multiplexer.send(request.getKey(), new AdminReply(request.getValue().body()));
           }
-          writer.write(reader.getRequestId(), new AdminReply(request.body()));
         }
         input.compact();
       }

@@ -9,7 +9,11 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.stream.FlowLimits;
+import dev.tidemark.protocol.wire.BufferCache;
 import dev.tidemark.protocol.wire.FrameWriter;
+import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.control.ControlClient;
@@ -36,7 +40,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ServerTransportTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private final ServerTransport transport = new ServerTransport("test", 2);
+  private final ServerTransport transport =
+      new ServerTransport("test", 2, () -> 0, _ -> {}, FlowLimits.OUTGOING, TIMEOUT);
   private final SocketListener listener = transport.listen("127.0.0.1:0", EchoHandler::new);
   private final String address = "127.0.0.1:" + listener.getPort();
 
@@ -115,7 +120,8 @@ class ServerTransportTest {
   @Test
   void aSilentConnectionIsClosed() throws IOException {
     try (ServerTransport strict =
-            new ServerTransport("strict", 1, () -> 0, _ -> {}, Duration.ofMillis(100));
+            new ServerTransport(
+                "strict", 1, () -> 0, _ -> {}, FlowLimits.ACCEPTED, Duration.ofMillis(100));
         Socket socket =
             new Socket(
                 InetAddress.getLoopbackAddress(),
@@ -170,8 +176,9 @@ class ServerTransportTest {
 
   @Test
   void invalidUtf8ClosesItsConnection() throws IOException {
-    FrameWriter writer = new FrameWriter();
-    writer.write(1, new Message.Refused(ErrorCode.UNAVAILABLE, "x"));
+    FrameWriter writer = new FrameWriter(new BufferCache());
+    writer.tryWriteMessage(
+        1, new Message.Goodbye(ErrorCode.UNAVAILABLE, "x"), Frames.MAX_PAYLOAD_BYTES);
     byte[] bytes = writer.takeBytes();
     bytes[bytes.length - 1] = (byte) 0xff;
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort())) {
@@ -264,7 +271,7 @@ class ServerTransportTest {
 
                       @Override
                       public void onWritable() {
-                        while (sentCount.get() < messageCount && connection.isWritable()) {
+                        while (sentCount.get() < messageCount && connection.isWritable(Lane.BULK)) {
                           connection.send(
                               sentCount.getAndIncrement(), new AdminReply(new byte[20_000]));
                         }

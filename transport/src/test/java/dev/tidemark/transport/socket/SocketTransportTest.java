@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AdminReply;
 import dev.tidemark.protocol.Message.AdminRequest;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.io.IOException;
@@ -153,7 +154,7 @@ class SocketTransportTest {
     List<CompletableFuture<byte[]>> replies = new ArrayList<>();
     server.progressPermit.acquireUninterruptibly();
     try {
-      while (client.callOnScheduler(client.connection::isWritable)) {
+      while (client.callOnScheduler(() -> client.connection.isWritable(Lane.BULK))) {
         replies.add(client.sendCommand("echo", new byte[20_000]));
       }
     } finally {

@@ -6,10 +6,8 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
-import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.wire.Frames;
-import dev.tidemark.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bulk reads neither make a server stop reading the connection nor fill the client's heap. */
-class ReadWindowTest extends ScriptedSession {
+/** Bulk reads neither exceed the server's limits nor fill the client's heap. */
+class ReadSchedulerTest extends ScriptedSession {
   private static final int SERVER_OID_LIMIT = 16_384;
   private static final int SERVER_REQUEST_LIMIT = 1024;
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
@@ -101,10 +99,12 @@ class ReadWindowTest extends ScriptedSession {
     CompletableFuture<Version[]> largeLoad = begin().load(X);
     CompletableFuture<Version[]> smallLoad = begin().load(Y);
 
-    receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(10), ticksPerChunk);
+    List<Request<Load>> requests = takeRequests();
+
+    receiveChunks(requests.getFirst(), UNAVAILABLE_TIMEOUT.multipliedBy(10), ticksPerChunk);
 
     assertThat(largeLoad).isNotDone();
-    takeRequests().forEach(this::answerRequest);
+    requests.forEach(this::answerRequest);
     assertLoaded(largeLoad, X, 5);
     assertLoaded(smallLoad, Y, 5);
   }
@@ -112,7 +112,7 @@ class ReadWindowTest extends ScriptedSession {
   @Test
   void loadTimesOutAfterItsChunksStop() {
     CompletableFuture<Version[]> load = begin().load(X);
-    receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+    receiveChunks(server.expect(Load.class), UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
 
     idle(UNAVAILABLE_TIMEOUT.minusSeconds(1));
     assertThat(load).isNotDone();
@@ -125,11 +125,15 @@ class ReadWindowTest extends ScriptedSession {
   void unansweredLoadTimesOutWhileOtherLargeRepliesComplete() {
     CompletableFuture<Version[]> load = begin().load(X);
     server.expect(Load.class);
+    ScriptedConnection serving = server;
     for (int index = 0; index <= UNAVAILABLE_TIMEOUT.dividedBy(TICK_INTERVAL); index++) {
-      server.pushChunk();
-      expectMiss(begin(), OIDS[index], 5);
+      var _ = begin().load(OIDS[index]);
+      Request<Load> other = serving.expect(Load.class);
+      serving.pushChunk(other.id());
+      server = serving; // A probe of another server replaces this field.
+      answerRequest(other);
       scheduler.advance(TICK_INTERVAL);
-      server.answerLastPing();
+      serving.answerLastPing();
     }
 
     assertThat(getFailure(load)).isInstanceOf(UnavailableException.class);
@@ -139,8 +143,7 @@ class ReadWindowTest extends ScriptedSession {
   void largeLoadSurvivesOneDiscardedTransferAndTimesOutAfterTheSecond() {
     CompletableFuture<Version[]> load = begin().load(X);
     for (int transferIndex = 0; transferIndex < 2; transferIndex++) {
-      server.expect(Load.class);
-      receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+      receiveChunks(server.expect(Load.class), UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
       assertThat(load).isNotDone();
       reconnect();
     }
@@ -155,7 +158,7 @@ class ReadWindowTest extends ScriptedSession {
         Arrays.stream(OIDS, 0, 4).mapToObj(oid -> begin().load(oid)).toList();
     for (int index = 0; index < loads.size(); index++) {
       Request<Load> firstRequest = takeRequests().getFirst();
-      receiveChunks(UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
+      receiveChunks(firstRequest, UNAVAILABLE_TIMEOUT.multipliedBy(2), 1);
       answerRequest(firstRequest);
       reconnect();
     }
@@ -176,38 +179,12 @@ class ReadWindowTest extends ScriptedSession {
 
     for (int oidIndex = 0; oidIndex < oidsPerLoad; oidIndex++) {
       for (Request<Load> request : requests) {
+        receiveChunks(request, TICK_INTERVAL, 1);
         replyOpen(request, request.message().oids()[oidIndex], 5);
-        receiveChunks(TICK_INTERVAL, 1);
       }
     }
 
     assertThat(loads).allMatch(load -> load.isDone() && !load.isCompletedExceptionally());
-  }
-
-  /** Models a saturated link: replies arrive continuously, and delay each pong by 4 s. */
-  @Test
-  @ExpectedFailure(bug = 32, message = "connection closed while replies arrive")
-  void repliesThatDelayPongsDoNotEndTheConnection() {
-    Duration replyInterval = Duration.ofMillis(100);
-    long pongDelayIntervals = Duration.ofSeconds(4).dividedBy(replyInterval);
-    ScriptedConnection serving = server;
-    var _ = begin().load(Arrays.copyOf(OIDS, 100));
-    Request<Load> request = serving.expect(Load.class);
-    List<Pong> queuedPongs = new ArrayList<>();
-    Pong lastPong = new Pong(serving.getLastPing().sendNanos());
-
-    for (long oid : request.message().oids()) {
-      scheduler.advance(replyInterval);
-      assertThat(serving.isClosed()).as("connection closed while replies arrive").isFalse();
-      server = serving; // A probe of another server replaces this field.
-      replyOpen(request, oid, 5);
-      queuedPongs.add(new Pong(serving.getLastPing().sendNanos()));
-      Pong pong = queuedPongs.size() > pongDelayIntervals ? queuedPongs.removeFirst() : lastPong;
-      if (!pong.equals(lastPong)) {
-        serving.push(pong);
-        lastPong = pong;
-      }
-    }
   }
 
   @Test
@@ -220,11 +197,11 @@ class ReadWindowTest extends ScriptedSession {
     expectHit(begin(), X, 5);
   }
 
-  private void receiveChunks(Duration duration, int ticksPerChunk) {
+  private void receiveChunks(Request<Load> request, Duration duration, int ticksPerChunk) {
     for (long tick = 1; tick <= duration.dividedBy(TICK_INTERVAL); tick++) {
-      server.receivedBytes += Frames.CHUNK_BYTES / ticksPerChunk;
+      server.receivedBytes += Frames.MAX_PAYLOAD_BYTES / ticksPerChunk;
       if (tick % ticksPerChunk == 0) {
-        server.pushChunk();
+        server.pushChunk(request.id());
         server.answerLastPing();
       }
       scheduler.advance(TICK_INTERVAL);
