@@ -36,9 +36,13 @@ public record TreeNode(
   /** The root of a tree without entries. */
   public static final TreeNode EMPTY = of(0, KeyInterval.ALL.lowKey(), null, new byte[0]);
 
+  /** Creates a node that states no limit. */
+  public TreeNode(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data, int[] offsets) {
+    this(level, lowKey, highKey, data, offsets, UNKNOWN_NODE_BYTES);
+  }
+
   public static TreeNode of(int level, byte[] lowKey, byte @Nullable [] highKey, byte[] data) {
-    return new TreeNode(
-        level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0), UNKNOWN_NODE_BYTES);
+    return new TreeNode(level, lowKey, highKey, data, TreeEntry.findOffsets(data, 0));
   }
 
   public TreeNode withMaxNodeBytes(int limitBytes) {
@@ -357,7 +361,7 @@ public record TreeNode(
     }
 
     TreeNode buildNode(int level, byte[] lowKey, byte @Nullable [] highKey) {
-      return new TreeNode(level, lowKey, highKey, output.array(), offsets, UNKNOWN_NODE_BYTES);
+      return new TreeNode(level, lowKey, highKey, output.array(), offsets);
     }
   }
 }
