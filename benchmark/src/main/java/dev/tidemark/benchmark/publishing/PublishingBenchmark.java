@@ -41,6 +41,20 @@ public final class PublishingBenchmark {
     Options.require(count >= 1 && count <= 10_000_000, "--articles must be from 1 to 10000000");
   }
 
+  /** Raises the load to {@code scale} in steps, so that interpreted code builds up no backlog. */
+  public static void runWarmUp(
+      LoadGenerator generator, double scale, Duration duration, Consumer<String> log)
+      throws InterruptedException {
+    if (duration.isPositive()) {
+      for (double share : WARM_UP_SHARES) {
+        generator.run(
+            share * scale,
+            duration.dividedBy(WARM_UP_SHARES.size()),
+            line -> log.accept("warm-up " + line));
+      }
+    }
+  }
+
   public int getClientCount() {
     return load.getClientCount();
   }
@@ -53,14 +67,7 @@ public final class PublishingBenchmark {
       LoadGenerator generator =
           new LoadGenerator(
               serverCpuTimes, workload, getClientCount(), MAX_IN_FLIGHT, load.getSeed());
-      if (load.getWarmUp().isPositive()) {
-        for (double share : WARM_UP_SHARES) {
-          generator.run(
-              share * load.getScales().getFirst(),
-              load.getWarmUp().dividedBy(WARM_UP_SHARES.size()),
-              line -> log.accept("warm-up " + line));
-        }
-      }
+      runWarmUp(generator, load.getScales().getFirst(), load.getWarmUp(), log);
       List<StepReport> steps = new ArrayList<>();
       for (double scale : load.getScales()) {
         Measurement measurement =

@@ -119,9 +119,15 @@ public final class BatchCommand extends ScenarioCommand {
               clientCount,
               PublishingBenchmark.MAX_IN_FLIGHT,
               Testbed.SEED);
+      PublishingBenchmark.runWarmUp(generator, scale, warmUp, log);
       runJobs(
           cluster,
-          duration -> StepReport.of(generator.run(scale, duration, log), PublishingWorkload.LIMITS),
+          duration -> {
+            StepReport step =
+                StepReport.of(generator.run(scale, duration, log), PublishingWorkload.LIMITS);
+            log.accept(step.formatFigures());
+            return step;
+          },
           report,
           log);
       PublishingVerdict verdict = workload.verifyRun(log);
@@ -136,6 +142,7 @@ public final class BatchCommand extends ScenarioCommand {
       throws IOException, InterruptedException {
     try (Fleet fleet = testbed.connectDefaultFleet("client", clientCount)) {
       fleet.warmCaches(testbed.workload(), Testbed.SEED, testbed.log());
+      testbed.runLoad(fleet, testbed.workload(), scale, warmUp);
       runJobs(
           testbed.cluster(),
           duration -> testbed.runLoad(fleet, testbed.workload(), scale, duration),
@@ -151,7 +158,6 @@ public final class BatchCommand extends ScenarioCommand {
   private void runJobs(
       LocalCluster cluster, FleetLoad load, ScenarioReport.Builder report, Consumer<String> log)
       throws IOException, InterruptedException {
-    load.runLoad(warmUp);
     report.addLimits("no job", load.runLoad(period));
     List<JobKind> kinds =
         jobKinds.isEmpty()

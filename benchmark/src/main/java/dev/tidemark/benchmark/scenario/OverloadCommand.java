@@ -138,17 +138,24 @@ public final class OverloadCommand extends ScenarioCommand {
     report.addLimits("afterwards", runLoad(testbed, fleet, scale, period));
   }
 
+  /**
+   * Renders have their own generator, so that writers cannot use up their limit of transactions.
+   */
   private void overloadWrites(Testbed testbed, Fleet fleet, ScenarioReport.Builder report)
       throws InterruptedException {
-    Testbed.RunningLoad load =
+    Testbed.RunningLoad writeLoad =
         testbed.startLoad(
             fleet,
-            type -> type.getRate(type == TransactionType.RENDER ? scale : OVERLOAD_FACTOR * score));
+            type -> type == TransactionType.RENDER ? 0 : type.getRate(OVERLOAD_FACTOR * score));
+    Testbed.RunningLoad renderLoad =
+        testbed.startLoad(fleet, type -> type == TransactionType.RENDER ? type.getRate(scale) : 0);
     Thread.sleep(period);
-    StepReport step = load.stop();
-    report.addFigure("writes: commits a second", Math.rint(step.commitsPerSecond()));
+    StepReport renders = renderLoad.stop();
+    StepReport writes = writeLoad.stop();
+    report.addFigure("writes: commits a second", Math.rint(writes.commitsPerSecond()));
     report.addAtMost(
-        "writes: render p99, ms", Testbed.getP99Millis(step, Measurement.Series.RENDER), 5);
+        "writes: render p99, ms", Testbed.getP99Millis(renders, Measurement.Series.RENDER), 5);
+    report.addAtMost("writes: failed renders", (double) Testbed.countFailures(renders), 0);
   }
 
   private static StepReport runLoad(Testbed testbed, Fleet fleet, double multiple, Duration length)

@@ -49,15 +49,19 @@ record Testbed(
   static final class RunningLoad {
     private final LoadGenerator generator;
     private final Future<Measurement> measurement;
+    private final Consumer<String> log;
 
     private RunningLoad(LoadGenerator generator, double scale, Consumer<String> log) {
       this.generator = generator;
+      this.log = log;
       this.measurement = startTask(() -> generator.run(scale, Duration.ofDays(1), log));
     }
 
     StepReport stop() {
       generator.stop();
-      return StepReport.of(awaitTask(measurement));
+      StepReport step = StepReport.of(awaitTask(measurement));
+      log.accept(step.formatFigures());
+      return step;
     }
   }
 
@@ -129,8 +133,10 @@ record Testbed(
   }
 
   private RunningLoad startLoad(PlannedLoad load, double scale) {
+    Driver servers = Drivers.createForCluster(cluster, cacheDirectory);
     return new RunningLoad(
-        new LoadGenerator(List::of, load, load.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
+        new LoadGenerator(
+            servers::getServerCpuTimes, load, load.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
         scale,
         log);
   }
