@@ -42,6 +42,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Map operations](map-operations.md)
 - [Reading maps in one round trip](map-queries.md)
 - [Declared indexes](declared-indexes.md)
+- [Index definitions as stored data](stored-index-definitions.md)
+- [Membership as a flag in the store](protected-objects.md)
 - [Typed objects](typed-objects.md)
 - [Exact values](exact-values.md)
 - [Word rules](word-rules.md)

@@ -1,5 +1,7 @@
 # Declared indexes
 
+Its decisions on functions, checksums and builds are superseded by [stored definitions](stored-index-definitions.md).
+
 ## Problem
 
 The example publisher kept five sorted maps in step by hand. Every write path had to remember all five, a plain `set` on

@@ -1,5 +1,7 @@
 # Bug 1: `buildIndex` omitted members
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** With inserts beside the start of a build, 29 of 30 builds gave a complete index that lacked saved members. A unique

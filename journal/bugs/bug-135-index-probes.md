@@ -1,5 +1,7 @@
 # Bug 135: generated values broke correct index functions
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 - **Found by** an independent model-written test of the typed layer. No release had it.
 - **Symptom.** `openCollection` overflowed the stack or exhausted the heap in a function that lists the ancestors of an absolute path. After code with a mistaken
   function had only opened a collection, the correct code was refused permanently.

@@ -1,5 +1,7 @@
 # Bug 137: a byte-level delete of a member passed if any map wrote its key
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 - **Found by** an independent model-written test of the typed layer, as a remainder of bug 55.
 - **Symptom.** A transaction deleted a member before `wrap`, updated another one, and removed the first from a set of references. It was saved, and the indexes
   kept the deleted object's entries.

@@ -1,4 +1,7 @@
-# Bug 160: replacing a damaged member left its index entries (partly open)
+# Bug 160: replacing a damaged member left its index entries
+
+**Closed in 0.4** by [protected objects](../protected-objects.md). Its three expected failures became `deleteLeavesNoEntryInACollectionWithoutAName`,
+`commitThatAllowsDanglingReferencesCannotDeleteTheMember` and `rebuildFollowsTheByteLevelWritesOfTheOldRelease`. The rest describes 0.3.
 
 **Found by** a model's review of the fix of bug 55. The manual described it.
 

@@ -1,5 +1,7 @@
 # Bug 177: a damaged member failed every query of a collection of 0.2
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of the upgrade.
 
 **Symptom.** After the upgrade, one member without an intact copy made every query and unique insert of its collection fail with `DAMAGED_RECORD`. Version 0.2 served them.

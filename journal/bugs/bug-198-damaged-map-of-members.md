@@ -1,5 +1,7 @@
 # Bug 198: a damaged leaf of the map of members failed every query after the upgrade
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** One leaf of a collection's map of members had no intact copy. Version 0.2 served its queries and inserts. After the upgrade they failed with `DAMAGED_RECORD`, without a remedy.

@@ -1,5 +1,7 @@
 # Bug 211: a query of an earlier snapshot made later queries count deleted members
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** Under 0.2, a byte-level write deleted a member. In a process that could not store the verification, one query before that TID made all later queries include the member.

@@ -1,5 +1,7 @@
 # Bug 213: a collection that 0.2 imported kept the entries of a deleted member
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** After a byte-level delete, an export and an import under 0.2, queries counted the member, and its unique key stayed taken.

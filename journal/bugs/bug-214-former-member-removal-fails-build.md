@@ -1,5 +1,7 @@
 # Bug 214: the removal of former members failed `buildIndex` of a complete index
 
+**Superseded in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md): old indexes are rebuilt, and the checks below are deleted.
+
 **Found by** an independent model-written test of typed objects.
 
 **Symptom.** With a former member, `buildIndex` threw if any leaf of the map of members was damaged, or if the code lacked another index. Version 0.2 returned. Within 4,096 objects of a damaged leaf, the entries stayed.

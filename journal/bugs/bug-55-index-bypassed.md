@@ -1,4 +1,7 @@
-# Bug 55: a byte-level write or a changed function breaks an index (partly open)
+# Bug 55: a byte-level write or a changed function breaks an index
+
+**Closed in 0.4** by [stored definitions](../stored-index-definitions.md) and [protected objects](../protected-objects.md). The proof below assumes opaque functions.
+`changedFunctionKeepsUniqueKeys` passes. The rest describes 0.3.
 
 **Found by** an independent model-written test of the documented limits.
 

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -165,6 +166,22 @@ class DamagedMemberTest {
     assertThat(database.read(posts::checkIndexes)).isEqualTo(new IndexReport(2, 5, List.of()));
   }
 
+  @Test
+  void rebuildReplacesAnIndexWithADamagedNode() throws IOException {
+    var byTitle =
+        Index.declareUnique(
+            "byTitle", Post.class, String.class, post -> post.title().toUpperCase(Locale.ROOT));
+    String key = MARKER.toUpperCase(Locale.ROOT);
+    database.run(tx -> tx.set(member, UnknownFields.clearFields(new Post("tide", MARKER))));
+    posts.buildIndex(byTitle);
+    damageRecords(key);
+    openDatabase();
+
+    assertDamagedRecord(() -> database.read(tx -> posts.find(tx, byTitle, key)));
+    CollectionAdmin.open(client, "posts").rebuildIndexes(Set.of("byTitle"));
+    assertThat(database.<Boolean>read(tx -> posts.find(tx, byTitle, key).isPresent())).isTrue();
+  }
+
   private long countEntries() {
     return database.read(snapshot -> posts.select(snapshot, BY_SLUG).countEntries());
   }
@@ -176,12 +193,12 @@ class DamagedMemberTest {
             refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.DAMAGED_RECORD));
   }
 
-  /** Stops the server, and overwrites each occurrence of {@code text} in its first segment. */
+  /** Stops the server, and overwrites each occurrence of {@code text} in its segments. */
   private void damageRecords(String text) throws IOException {
     server.getServer().getCore().takeCheckpoint();
     closeDatabase();
     try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.endsWith("objects/00000001.segment")).toList()) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
         String content = Files.readString(file, StandardCharsets.ISO_8859_1);
         Files.writeString(
             file, content.replace(text, "-".repeat(text.length())), StandardCharsets.ISO_8859_1);

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -113,6 +115,29 @@ public abstract class ObjectStoreContract {
     assertThat(Arrays.equals(store.load(7, 1).envelope(), envelope)).isTrue();
     store.sync();
     assertThat(Arrays.equals(store.load(7, 1).envelope(), envelope)).isTrue();
+  }
+
+  @Test
+  void copyKeepsTheKindOfEachObject() throws IOException {
+    byte[] data = new byte[4096];
+    new Random(1).nextBytes(data);
+    List<ObjectKind> kinds =
+        List.of(ObjectKind.PLAIN, ObjectKind.PROTECTED, ObjectKind.MAP_DESCRIPTOR);
+    // Successive versions differ little, so a store may keep them as deltas.
+    for (int oid = 0; oid < kinds.size(); oid++) {
+      for (ObjectKind kind : List.of(ObjectKind.PROTECTED, kinds.get(oid), kinds.get(oid))) {
+        data[0]++;
+        byte[] envelope = Envelope.encode(kind, data, new long[0], true);
+        store.apply(store.getLastTid() + 1, List.of(new Put(oid, envelope)));
+      }
+    }
+    try (ObjectStore copy = openExport(directory.resolve("export"))) {
+      for (int oid = 0; oid < kinds.size(); oid++) {
+        assertThat(copy.getCurrentKind(oid)).isEqualTo(kinds.get(oid));
+        assertThat(Envelope.getKind(copy.load(oid, copy.getLastTid()).envelope()))
+            .isEqualTo(kinds.get(oid));
+      }
+    }
   }
 
   @Test
