@@ -16,6 +16,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -24,6 +25,7 @@ import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.socket.FreePorts;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -167,11 +169,39 @@ class ClusterIdentityTest {
         assertThat(runCommand("status", "--servers", servers).output())
             .contains("not to cluster " + clusterId);
         try (ControlClient control =
-            ControlClient.connect(drillAddress, clusterId, null, Duration.ofMinutes(1))) {
+            ControlClient.connect(drillAddress, null, clusterId, null, Duration.ofMinutes(1))) {
           assertThatThrownBy(() -> ServerStatus.fetch(control))
               .hasMessageContaining("not to cluster " + clusterId);
         }
       }
+    }
+  }
+
+  @Test
+  void foreignClusterAtEveryAddressIsRefusedByAClientOrCommandThatNamesItsDatabase() {
+    try (LocalCluster foreign = LocalCluster.builder(directory.resolve("other")).create().start()) {
+      UUID foreignId = foreign.getConfig(0).get(Settings.DATABASE_ID);
+      UUID ownId = UUID.randomUUID();
+      String reason = "belongs to database %s, not to database %s".formatted(foreignId, ownId);
+      for (String addresses : List.of(foreign.getServers(), foreign.getClientAddress(0))) {
+        String servers = ownId + "@" + addresses;
+        assertThatThrownBy(
+                () ->
+                    createBuilder(servers)
+                        .unavailableTimeout(Duration.ofSeconds(2))
+                        .connect()
+                        .close())
+            .isInstanceOf(UnavailableException.class);
+        CommandResult status = runCommand("status", "--servers", servers);
+        assertThat(status.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.getCode());
+        assertThat(status.output() + status.errors()).contains(reason);
+      }
+
+      String servers = foreignId + "@" + foreign.getServers();
+      try (TidemarkClient client = createBuilder(servers).connect()) {
+        storeRoot(client, 1);
+      }
+      createBackup(servers);
     }
   }
 

@@ -5,7 +5,7 @@ import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.SessionOptions;
-import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.socket.InlineScheduler;
 import dev.tidemark.transport.socket.SocketTransport;
 import dev.tidemark.transport.tls.TlsCredentials;
@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class TidemarkClientBuilder {
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   private List<String> servers = List.of();
+  private @Nullable UUID databaseId;
   private @Nullable Path cacheDirectory;
   private boolean inMemoryCache;
   private long cacheSizeBytes = 4L << 30;
@@ -46,9 +48,15 @@ public final class TidemarkClientBuilder {
 
   TidemarkClientBuilder() {}
 
-  /** Sets the servers' addresses, as comma-separated {@code host:port}. */
+  /**
+   * Sets the servers' addresses, as {@code host:port,...} or {@code ID@host:port,...}. With the ID
+   * of a database, the client uses no other. Servers on other hosts require it unless they have
+   * {@link #certificates}.
+   */
   public TidemarkClientBuilder servers(String addresses) {
-    servers = Addresses.parseList(addresses);
+    ServerList list = ServerList.parseText(addresses);
+    servers = list.addresses();
+    databaseId = list.databaseId();
     return this;
   }
 
@@ -236,7 +244,7 @@ public final class TidemarkClientBuilder {
         new ClientCore(
             sessionOptions,
             scheduler,
-            transport.createConnector(credentials),
+            transport.createConnector(credentials).selectDatabase(databaseId),
             new SecureRandom(),
             cache,
             listeners);

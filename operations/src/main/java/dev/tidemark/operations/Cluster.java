@@ -47,7 +47,7 @@ public final class Cluster implements AutoCloseable {
   public static TidemarkClientBuilder configureClient(ConnectionOptions options) {
     TidemarkClientBuilder builder =
         TidemarkClient.builder()
-            .servers(String.join(",", options.getServers()))
+            .servers(options.getServerList().formatText())
             .unavailableTimeout(options.getTimeout());
     Path certificates = options.getCertificates();
     return certificates == null ? builder : builder.certificates(certificates);

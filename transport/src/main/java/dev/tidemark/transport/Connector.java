@@ -1,6 +1,9 @@
 package dev.tidemark.transport;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.Message.SelectDatabase;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Opens outgoing connections. */
 public interface Connector {
@@ -10,4 +13,16 @@ public interface Connector {
    * the same transport as this connector.
    */
   Connection connect(String address, Scheduler scheduler, ConnectionHandler handler);
+
+  /** Returns a connector whose connections only servers of {@code databaseId}, if given, accept. */
+  default Connector selectDatabase(@Nullable UUID databaseId) {
+    if (databaseId == null) {
+      return this;
+    }
+    return (address, scheduler, handler) -> {
+      Connection connection = connect(address, scheduler, handler);
+      connection.send(0, new SelectDatabase(databaseId));
+      return connection;
+    };
+  }
 }

@@ -76,7 +76,11 @@ abstract class OfflineCommand implements Callable<Integer> {
                 config.get(Settings.DATABASE_ID),
                 address ->
                     ControlClient.connect(
-                        address, config.getClusterId(), credentials, STATUS_TIMEOUT))
+                        address,
+                        config.get(Settings.DATABASE_ID),
+                        config.getClusterId(),
+                        credentials,
+                        STATUS_TIMEOUT))
             .values()) {
       if (isBlockedBy(peer)) {
         throw new CommandException(

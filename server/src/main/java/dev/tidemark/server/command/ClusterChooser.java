@@ -42,7 +42,10 @@ final class ClusterChooser {
     TlsCredentials credentials = ConnectionOptions.loadCredentials(options.getCertificates());
     try (SocketTransport transport = new SocketTransport("tidemark-survey", 1)) {
       Scheduler scheduler = transport.createScheduler();
-      Connector connector = transport.createConnector(credentials);
+      Connector connector =
+          transport
+              .createConnector(credentials)
+              .selectDatabase(options.getServerList().databaseId());
       CompletableFuture<ClusterTally> result = new CompletableFuture<>();
       ClusterSurvey survey =
           new ClusterSurvey(new ClusterTally(addresses, null), scheduler, result::complete);

@@ -1,6 +1,6 @@
 package dev.tidemark.server.command;
 
-import dev.tidemark.transport.Addresses;
+import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.nio.file.Path;
@@ -16,10 +16,10 @@ import picocli.CommandLine.Option;
 public final class ConnectionOptions {
   @Option(
       names = "--servers",
-      paramLabel = "HOST:PORT,...",
+      paramLabel = "[ID@]HOST:PORT,...",
       defaultValue = "${env:TIDEMARK_SERVERS:-127.0.0.1:7400}",
       description =
-          "Client addresses of the servers. Default: TIDEMARK_SERVERS, or 127.0.0.1:7400.")
+          "Client addresses of the servers, after the ID of their database if they are on other hosts and have no certificates. Default: TIDEMARK_SERVERS, or 127.0.0.1:7400.")
   private String servers;
 
   @Option(
@@ -41,8 +41,12 @@ public final class ConnectionOptions {
 
   /** Returns the validated addresses. */
   public List<String> getServers() {
+    return getServerList().addresses();
+  }
+
+  public ServerList getServerList() {
     try {
-      return Addresses.parseList(servers);
+      return ServerList.parseText(servers);
     } catch (IllegalArgumentException invalid) {
       throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);
     }
@@ -73,7 +77,8 @@ public final class ConnectionOptions {
 
   /** Opens a control connection to a server of the given cluster. */
   public ControlClient connect(String address, @Nullable UUID clusterId) {
-    return ControlClient.connect(address, clusterId, loadCredentials(certificates), timeout);
+    return ControlClient.connect(
+        address, getServerList().databaseId(), clusterId, loadCredentials(certificates), timeout);
   }
 
   /** Reads a certificate directory, if there is one, and reports a bad one as a usage error. */

@@ -1,5 +1,6 @@
 package dev.tidemark.server.config;
 
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.replication.Member;
 import dev.tidemark.transport.Addresses;
 import java.util.List;
@@ -9,11 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The servers that the forced recoveries of a cluster and of its ancestors declared as lost. */
-public record SupersededServers(List<Server> servers) {
+public record SupersededServers(List<RetiredServer> servers) {
   static final SupersededServers NONE = new SupersededServers(List.of());
-
-  /** A server of the superseded cluster {@code clusterId}. */
-  public record Server(UUID clusterId, String clientAddress) {}
 
   /** Parses the value that {@link #writeSetting} writes. */
   static SupersededServers parseSetting(String text) {
@@ -23,20 +21,20 @@ public record SupersededServers(List<Server> servers) {
             Stream.of(text.split(",", -1)).map(SupersededServers::parseServer).toList());
   }
 
-  private static Server parseServer(String text) {
+  private static RetiredServer parseServer(String text) {
     String[] parts = text.strip().split("@", -1);
     if (parts.length != 2) {
       throw new IllegalArgumentException(
           "'" + text + "' is not allowed; expected CLUSTER_ID@HOST:PORT");
     }
-    return new Server(
+    return new RetiredServer(
         Settings.CLUSTER_ID.parser().apply(parts[0]), Addresses.format(Addresses.parse(parts[1])));
   }
 
   /** Returns these servers and the {@code members} of the cluster {@code clusterId}. */
   public SupersededServers addMembers(UUID clusterId, List<Member> members) {
-    Stream<Server> added =
-        members.stream().map(member -> new Server(clusterId, member.clientAddress()));
+    Stream<RetiredServer> added =
+        members.stream().map(member -> new RetiredServer(clusterId, member.clientAddress()));
     return new SupersededServers(Stream.concat(servers.stream(), added).distinct().toList());
   }
 

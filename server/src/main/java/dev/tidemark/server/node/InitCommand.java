@@ -5,6 +5,7 @@ import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,6 +66,9 @@ public final class InitCommand implements Callable<Integer> {
         + result.databaseId()
         + ".\n"
         + table
-        + (result.tls() ? certificates : "");
+        + (result.tls()
+            ? certificates
+            : "\nClients connect to "
+                + new ServerList(result.databaseId(), result.servers()).formatText());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -79,7 +80,7 @@ final class RecoveryFence {
     ScheduledExecutorService timer =
         Executors.newScheduledThreadPool(
             superseded.servers().size(), Thread.ofVirtual().name("tidemark-fence").factory());
-    for (SupersededServers.Server server : superseded.servers()) {
+    for (RetiredServer server : superseded.servers()) {
       var _ =
           timer.scheduleWithFixedDelay(
               () -> requestRetirement(server), 0, REQUEST_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
@@ -101,7 +102,7 @@ final class RecoveryFence {
   }
 
   /** A superseded server may hold a member's address. The member itself refuses the cluster ID. */
-  private void requestRetirement(SupersededServers.Server server) {
+  private void requestRetirement(RetiredServer server) {
     try (ControlClient client = connectServer(server.clientAddress(), server.clusterId())) {
       byte[] request = Json.encode(new RetirementRequest(server.clusterId(), clusterId));
       var _ = client.runCommand(RETIRE_COMMAND, request);

@@ -90,9 +90,7 @@ public final class TidemarkServer implements AutoCloseable {
   private TidemarkServer(ServerConfig config, Interceptor interceptor) throws IOException {
     config.checkListenAddresses();
     TlsCredentials credentials = loadCredentials(config);
-    PortAccess access =
-        new PortAccess(
-            config.get(Settings.DATABASE_ID), credentials, config.get(Settings.INSECURE));
+    PortAccess access = config.createPortAccess(credentials);
     try {
       DataDirectory directory =
           resources.add(DataDirectory.open(config, interceptor.getMaxFormatLevel()));
@@ -148,7 +146,7 @@ public final class TidemarkServer implements AutoCloseable {
               config,
               directory,
               log,
-              commitTransport.createConnector(credentials),
+              commitTransport.createConnector(credentials).selectDatabase(access.databaseId()),
               commitTransport.getNextScheduler(),
               sampleDiskSpace(config, directory, interceptor),
               interceptor.getClock(),

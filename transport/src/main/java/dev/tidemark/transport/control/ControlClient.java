@@ -52,18 +52,19 @@ public final class ControlClient implements AutoCloseable {
   /** Like {@link #connect(String, Duration)}, with TLS unless {@code credentials} is null. */
   public static ControlClient connect(
       String address, @Nullable TlsCredentials credentials, Duration timeout) {
-    return connect(address, null, credentials, timeout);
+    return connect(address, null, null, credentials, timeout);
   }
 
-  /** Unless {@code clusterId} is null, a server of another cluster refuses every request. */
+  /** A server of another database or cluster than the given ones refuses every request. */
   public static ControlClient connect(
       String address,
+      @Nullable UUID databaseId,
       @Nullable UUID clusterId,
       @Nullable TlsCredentials credentials,
       Duration timeout) {
     SocketTransport transport = new SocketTransport("tidemark-control", 1);
     return new ControlClient(
-        transport.createConnector(credentials),
+        transport.createConnector(credentials).selectDatabase(databaseId),
         transport.createScheduler(),
         address,
         clusterId,

@@ -1,7 +1,10 @@
 package dev.tidemark.transport.socket;
 
+import dev.tidemark.transport.Connection;
+import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, boolean insecure) {
   private static final int ROOT_USER_ID = 0;
+
+  /**
+   * Puts a {@link DatabaseCheck} before {@code handler}. Without certificates, only the database's
+   * ID tells a client on another host that an address now leads to another database.
+   */
+  ConnectionHandler addDatabaseCheck(
+      Connection connection,
+      InetAddress localHost,
+      InetAddress remoteHost,
+      ConnectionHandler handler) {
+    boolean otherHost = !remoteHost.isLoopbackAddress() && !remoteHost.equals(localHost);
+    return new DatabaseCheck(connection, databaseId, otherHost && credentials == null, handler);
+  }
 
   /** Returns why the user at the remote end of a connection is refused, or null. */
   public @Nullable String findUserRefusal(InetSocketAddress local, InetSocketAddress remote) {

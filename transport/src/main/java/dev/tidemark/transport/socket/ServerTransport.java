@@ -11,6 +11,7 @@ import dev.tidemark.transport.Connector;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -150,18 +151,17 @@ public final class ServerTransport implements Connector, AutoCloseable {
       @Nullable PortAccess access,
       int maxConnections,
       Function<Connection, ConnectionHandler> acceptor) {
-    TlsCredentials credentials = access == null ? null : access.credentials();
     Admission regular =
         new Admission(
             new Semaphore(maxConnections),
-            credentials,
+            access,
             (connection, _) -> acceptor.apply(connection),
             stallTimeout);
     Semaphore memberPermits = new Semaphore(MAX_EXCESS_MEMBER_CONNECTIONS);
     Admission excess =
         new Admission(
             new Semaphore(MAX_EXCESS_CONNECTIONS),
-            credentials,
+            access,
             (connection, permit) ->
                 new ExcessHandler(
                     connection, maxConnections, () -> permit.tryExchange(memberPermits), acceptor),
@@ -207,7 +207,10 @@ public final class ServerTransport implements Connector, AutoCloseable {
       return false;
     }
     ServerEventLoop loop = getNextLoop();
-    String remoteAddress = Addresses.format(getRemoteAddress(channel));
+    PortAccess access = admission.access();
+    InetAddress localHost = getLocalAddress(channel).getAddress();
+    InetSocketAddress remote = getRemoteAddress(channel);
+    String remoteAddress = Addresses.format(remote);
     Permit permit = new Permit(admission.permits());
     SocketConnection connection =
         new SocketConnection(
@@ -215,12 +218,17 @@ public final class ServerTransport implements Connector, AutoCloseable {
             remoteAddress,
             Objects.requireNonNull(settingsByLoop.get(loop))
                 .withStallTimeout(admission.stallTimeout()),
-            accepted -> admission.acceptor().apply(accepted, permit),
+            accepted -> {
+              ConnectionHandler handler = admission.acceptor().apply(accepted, permit);
+              return access == null
+                  ? handler
+                  : access.addDatabaseCheck(accepted, localHost, remote.getAddress(), handler);
+            },
             reason -> {
               permit.releasePermit();
               logRefusal(remoteAddress, reason);
             });
-    TlsCredentials credentials = admission.credentials();
+    TlsCredentials credentials = access == null ? null : access.credentials();
     connection.setCredentials(credentials);
     try {
       // The certificate files can block, so they stay off the event loop.
@@ -272,7 +280,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
 
   private record Admission(
       Semaphore permits,
-      @Nullable TlsCredentials credentials,
+      @Nullable PortAccess access,
       BiFunction<Connection, Permit, ConnectionHandler> acceptor,
       Duration stallTimeout) {}
 

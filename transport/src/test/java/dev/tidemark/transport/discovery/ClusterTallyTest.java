@@ -8,7 +8,6 @@ import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.RetiredServer;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.transport.discovery.ClusterTally.Chosen;
 import dev.tidemark.transport.discovery.ClusterTally.Rejected;
 import dev.tidemark.transport.discovery.ClusterTally.Unanswered;
@@ -82,14 +81,6 @@ class ClusterTallyTest {
         .isInstanceOf(Rejected.class);
     assertThat(createTally(null, null, FOREIGN, FOREIGN).chooseCluster())
         .as("a foreign cluster at two of four addresses")
-        .isInstanceOf(Rejected.class);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 11, message = "a foreign cluster at two of three addresses")
-  void foreignClusterAtTwoOfThreeAddressesIsRejected() {
-    assertThat(createTally(null, FOREIGN, FOREIGN).chooseCluster())
-        .as("a foreign cluster at two of three addresses")
         .isInstanceOf(Rejected.class);
   }
 

@@ -167,7 +167,7 @@ class ServerTransportTest {
           .untilAsserted(
               () -> {
                 try (ControlClient member =
-                    ControlClient.connect(limited, new UUID(1, 2), null, TIMEOUT)) {
+                    ControlClient.connect(limited, null, new UUID(1, 2), null, TIMEOUT)) {
                   assertThat(member.runCommand("echo", new byte[] {1})).containsExactly(1);
                 }
               });
