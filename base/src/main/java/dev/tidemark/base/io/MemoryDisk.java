@@ -51,7 +51,10 @@ public final class MemoryDisk implements Disk {
    */
   private record Change(@Nullable Slot removed, @Nullable Slot added, @Nullable Node node) {
     List<Slot> listSlots() {
-      return Stream.of(removed, added).filter(Objects::nonNull).toList();
+      if (removed == null || added == null) {
+        return List.of(Objects.requireNonNull(removed == null ? added : removed));
+      }
+      return List.of(removed, added);
     }
 
     void applyChange(boolean durable) {
@@ -141,6 +144,44 @@ public final class MemoryDisk implements Disk {
   /** Makes reads of the sectors in this range fail with EIO until they are written again. */
   public synchronized void markUnreadable(Path path, int offset, int length) throws IOException {
     getFile(path).markUnreadable(offset, length);
+  }
+
+  /**
+   * Returns an independent disk in the state after {@link #killProcess}, with the same unsynced
+   * changes and no pending fault. This one stays usable for the tasks of the killed process.
+   */
+  public synchronized MemoryDisk forkDisk() {
+    MemoryDisk fork = new MemoryDisk(random.nextLong());
+    Map<Node, Node> forks = new HashMap<>();
+    fork.root = (Directory) forkNode(root, forks);
+    fork.createdFileCount = createdFileCount;
+    for (Change change : unsyncedChanges) {
+      fork.unsyncedChanges.add(
+          new Change(
+              forkSlot(change.removed, forks),
+              forkSlot(change.added, forks),
+              change.node == null ? null : forkNode(change.node, forks)));
+    }
+    return fork;
+  }
+
+  private static @Nullable Slot forkSlot(@Nullable Slot slot, Map<Node, Node> forks) {
+    return slot == null ? null : new Slot((Directory) forkNode(slot.directory, forks), slot.name);
+  }
+
+  private static Node forkNode(Node node, Map<Node, Node> forks) {
+    Node existing = forks.get(node);
+    if (existing != null) {
+      return existing;
+    }
+    Node fork = node instanceof MemoryFile file ? file.forkFile() : new Directory();
+    forks.put(node, fork);
+    if (node instanceof Directory source && fork instanceof Directory target) {
+      source.entries.forEach((name, child) -> target.entries.put(name, forkNode(child, forks)));
+      source.durableEntries.forEach(
+          (name, child) -> target.durableEntries.put(name, forkNode(child, forks)));
+    }
+    return fork;
   }
 
   public synchronized Image takeImage() {
@@ -238,6 +279,9 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public synchronized long getUsableBytes(Path directory) {
+    if (capacityBytes == Long.MAX_VALUE) {
+      return capacityBytes;
+    }
     return Math.max(
         0, capacityBytes - listLinks(root).distinct().mapToLong(MemoryFile::getSizeBytes).sum());
   }

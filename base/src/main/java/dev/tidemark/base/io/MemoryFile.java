@@ -115,6 +115,18 @@ final class MemoryFile implements MemoryDisk.Node {
     return copy;
   }
 
+  /** Returns an exact copy, with the same unsynced and unreadable sectors. */
+  MemoryFile forkFile() {
+    MemoryFile fork = new MemoryFile(inode);
+    fork.cachedBytes = cachedBytes.clone();
+    fork.deviceBytes = deviceBytes.clone();
+    fork.sizeBytes = sizeBytes;
+    fork.durableSizeBytes = durableSizeBytes;
+    fork.dirtySectors.or(dirtySectors);
+    fork.unreadableSectors.or(unreadableSectors);
+    return fork;
+  }
+
   private void writeBack(int sector) {
     int start = sector * SECTOR_BYTES;
     System.arraycopy(cachedBytes, start, deviceBytes, start, SECTOR_BYTES);

@@ -28,7 +28,7 @@ public record StateDirectory(Disk disk, Path path) {
     return path.resolve("changes");
   }
 
-  Path getNodeMirrorDirectory() {
+  public Path getNodeMirrorDirectory() {
     return path.resolve("node-mirror");
   }
 

@@ -73,7 +73,8 @@ final class ChainMerger {
     List<Segment> dueSegments = new ArrayList<>();
     for (Segment segment : store.segments.listPatchSegments().reversed()) {
       boolean expired =
-          System.nanoTime() - segment.openedNanos >= store.settings.maxChainAge().toNanos();
+          store.environment.nanoClock.getAsLong() - segment.openedNanos
+              >= store.settings.maxChainAge().toNanos();
       if (expired && !segment.sealed) {
         sealPatchSegment();
       }

@@ -1,11 +1,8 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.Disk;
-import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.storage.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,28 +34,28 @@ final class Checkpointer {
   }
 
   void exportTo(Path directory) throws IOException {
-    DurableFiles.createDirectories(directory);
+    store.disk.createDirectories(directory);
     store.checkpointLock.lock();
     try {
       writeCheckpoint(true);
       Set<String> names =
-          Set.copyOf(StoreFiles.listNames(Disk.SYSTEM, store.directory, Segment.SUFFIX));
+          Set.copyOf(StoreFiles.listNames(store.disk, store.directory, Segment.SUFFIX));
       for (Segment.State segment : manifest.segments()) {
         // A restart lists unreferenced segments whose files were already deleted.
         if (segment.liveBytes() > 0 || names.contains(Segment.formatName(segment.id()))) {
           StoreFiles.linkFile(
-              Disk.SYSTEM, store.directory.resolve(Segment.formatName(segment.id())), directory);
+              store.disk, store.directory.resolve(Segment.formatName(segment.id())), directory);
         }
       }
       for (long fileId : manifest.indexFileSizes().keySet()) {
         // The receiver's verification fails if both are missing.
         for (Path file : store.indexFiles.listCopies(fileId)) {
-          if (Files.exists(file)) {
-            StoreFiles.linkFile(Disk.SYSTEM, file, directory);
+          if (store.disk.fileExists(file)) {
+            StoreFiles.linkFile(store.disk, file, directory);
           }
         }
       }
-      manifest.writeTo(directory);
+      manifest.writeTo(store.disk, directory);
     } finally {
       store.checkpointLock.unlock();
     }
@@ -119,7 +116,8 @@ final class Checkpointer {
     store.writers.forEach(SegmentWriter::flushBytes);
     snapshot.segments().forEach((segment, state) -> segment.syncBytes(state.sizeBytes()));
     List<IndexPage.State> pages =
-        IndexCheckpoint.writeCheckpoint(store.indexFiles, snapshot.deltas());
+        IndexCheckpoint.writeCheckpoint(
+            store.indexFiles, snapshot.deltas(), store.settings.chunkBytes());
     long firstFileId = pages.stream().mapToLong(IndexPage.State::imageFileId).min().orElse(0);
     manifest =
         new Manifest(
@@ -130,7 +128,7 @@ final class Checkpointer {
             new TreeMap<>(store.indexFiles.getSizesByFileId().tailMap(firstFileId)),
             pages);
     StoreFiles.checkNoFileIsLost(store.directory);
-    manifest.writeTo(store.directory);
+    manifest.writeTo(store.disk, store.directory);
     store.indexFiles.deleteFilesBefore(firstFileId);
     snapshot.unreferencedSegments().forEach(segment -> segment.unreferenced = true);
   }

@@ -28,26 +28,29 @@ final class IndexCheckpoint {
   /** The cost of merging a sparse page, in bytes of a dense one. */
   private static final long MIN_IMAGE_COST_BYTES = 64 << 10;
 
-  private static final int BUFFER_BYTES = 512 << 10;
-
   private final IndexFiles files;
-  private final List<NativeFile> copies;
+  private final List<StoreFile> copies;
   private final long fileId;
   private final MemorySegment buffer;
-  private final MemorySegment image;
+  private final Arena arena;
+
+  /** Allocated at its first use, since most checkpoints renew no image. */
+  private MemorySegment image = MemorySegment.NULL;
+
   private long sizeBytes;
   private long writtenBytes;
 
-  private IndexCheckpoint(IndexFiles files, List<NativeFile> copies, long fileId, Arena arena) {
+  private IndexCheckpoint(
+      IndexFiles files, List<StoreFile> copies, long fileId, int bufferBytes, Arena arena) {
     this.files = files;
     this.copies = copies;
     this.fileId = fileId;
-    buffer = arena.allocate(BUFFER_BYTES);
-    image = arena.allocate(IndexPage.PAGE_BYTES, Long.BYTES);
+    buffer = arena.allocate(bufferBytes);
+    this.arena = arena;
   }
 
   /** Durably stores {@code deltas}, one for every page, and returns the pages' new states. */
-  static List<State> writeCheckpoint(IndexFiles files, List<Delta> deltas) {
+  static List<State> writeCheckpoint(IndexFiles files, List<Delta> deltas, int bufferBytes) {
     if (deltas.stream().allMatch(delta -> delta.updates().isEmpty())) {
       return deltas.stream().map(delta -> delta.page().getStoredState()).toList();
     }
@@ -55,12 +58,13 @@ final class IndexCheckpoint {
     long fileId = sizes.isEmpty() ? 1 : sizes.lastKey() + 1;
     try (Arena arena = Arena.ofConfined();
         // First, because Manifest attributes a new file without a mirror to release 0.2.
-        NativeFile mirror = NativeFile.createFile(MirroredFiles.getMirror(files.getPath(fileId)));
-        NativeFile file = NativeFile.createFile(files.getPath(fileId))) {
-      IndexCheckpoint checkpoint = new IndexCheckpoint(files, List.of(file, mirror), fileId, arena);
+        StoreFile mirror = files.createFile(MirroredFiles.getMirror(files.getPath(fileId)));
+        StoreFile file = files.createFile(files.getPath(fileId))) {
+      IndexCheckpoint checkpoint =
+          new IndexCheckpoint(files, List.of(file, mirror), fileId, bufferBytes, arena);
       Map<IndexPage, State> states = checkpoint.writePages(deltas);
       checkpoint.flushBuffer();
-      checkpoint.copies.forEach(NativeFile::syncData);
+      checkpoint.copies.forEach(StoreFile::syncData);
       sizes.put(fileId, checkpoint.sizeBytes);
       states.forEach(IndexPage::setStoredState);
       return List.copyOf(states.values());
@@ -121,6 +125,9 @@ final class IndexCheckpoint {
   }
 
   private Pointer writeImage(State state, Delta delta) {
+    if (image.byteSize() == 0) {
+      image = arena.allocate(IndexPage.PAGE_BYTES, Long.BYTES);
+    }
     files.readPage(state, () -> image.fill((byte) 0));
     long[] updates = delta.updates().elements();
     for (int index = 0; index < delta.updates().size(); index += 3) {
@@ -141,11 +148,11 @@ final class IndexCheckpoint {
     Pointer pointer = new Pointer(fileId, sizeBytes, (int) chunk.byteSize());
     for (long offset = 0; offset < chunk.byteSize(); ) {
       long bufferedBytes = sizeBytes - writtenBytes;
-      long length = Math.min(chunk.byteSize() - offset, BUFFER_BYTES - bufferedBytes);
+      long length = Math.min(chunk.byteSize() - offset, buffer.byteSize() - bufferedBytes);
       MemorySegment.copy(chunk, offset, buffer, bufferedBytes, length);
       offset += length;
       sizeBytes += length;
-      if (bufferedBytes + length == BUFFER_BYTES) {
+      if (bufferedBytes + length == buffer.byteSize()) {
         flushBuffer();
       }
     }
@@ -153,7 +160,7 @@ final class IndexCheckpoint {
   }
 
   private void flushBuffer() {
-    for (NativeFile file : copies) {
+    for (StoreFile file : copies) {
       file.writeBytes(buffer.asSlice(0, sizeBytes - writtenBytes), writtenBytes);
       file.startWriteBack(writtenBytes, sizeBytes - writtenBytes, true);
     }

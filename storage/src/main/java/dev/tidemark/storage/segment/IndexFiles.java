@@ -1,6 +1,5 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.base.io.DurableFiles;
@@ -14,7 +13,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,14 +38,16 @@ final class IndexFiles implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(IndexFiles.class);
 
+  private final StoreEnvironment environment;
   private final Path directory;
   private final NavigableMap<Long, Long> sizesByFileId = new ConcurrentSkipListMap<>();
-  private final Map<Path, NativeFile> openFiles = new ConcurrentHashMap<>();
+  private final Map<Path, StoreFile> openFiles = new ConcurrentHashMap<>();
 
   /** The pages that {@link #scrubPage} has yet to check, because a pass or a read asked for it. */
   private final NavigableSet<Integer> pendingPageNumbers = new ConcurrentSkipListSet<>();
 
-  IndexFiles(Path directory, Map<Long, Long> sizesByFileId) {
+  IndexFiles(StoreEnvironment environment, Path directory, Map<Long, Long> sizesByFileId) {
+    this.environment = environment;
     this.directory = directory;
     this.sizesByFileId.putAll(sizesByFileId);
   }
@@ -58,6 +58,10 @@ final class IndexFiles implements AutoCloseable {
 
   Path getPath(long fileId) {
     return directory.resolve(formatName(fileId));
+  }
+
+  StoreFile createFile(Path path) {
+    return environment.openFile(path, StoreFile.Mode.CREATE);
   }
 
   /** Returns the file and its mirror. */
@@ -96,7 +100,9 @@ final class IndexFiles implements AutoCloseable {
       Pointer pointer, int pageNumber, MemorySegment chunk, Runnable onMirrorRead) {
     for (Path path : listCopies(pointer.fileId())) {
       try {
-        openFiles.computeIfAbsent(path, NativeFile::openFile).readBytes(chunk, pointer.offset());
+        openFiles
+            .computeIfAbsent(path, _ -> environment.openFile(path, StoreFile.Mode.READ))
+            .readBytes(chunk, pointer.offset());
         Pointer previous = IndexChunk.verifyChunk(chunk, pageNumber);
         if (previous != null) {
           if (!path.equals(getPath(pointer.fileId()))) {
@@ -138,11 +144,11 @@ final class IndexFiles implements AutoCloseable {
     }
   }
 
-  private static void scrubChunk(Path path, long offset, ByteBuffer content) {
+  private void scrubChunk(Path path, long offset, ByteBuffer content) {
     try {
       if (!isOnDevice(path, offset, content)) {
         logger.warn("Rewriting the damaged chunk at offset {} of {}", offset, path);
-        try (DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.WRITE, OpenFlag.SYNC)) {
+        try (DiskFile file = environment.disk.openFile(path, OpenFlag.WRITE, OpenFlag.SYNC)) {
           file.writeFully(content, offset);
         }
       }
@@ -153,8 +159,8 @@ final class IndexFiles implements AutoCloseable {
     }
   }
 
-  private static boolean isOnDevice(Path path, long offset, ByteBuffer content) throws IOException {
-    DiskFile file = Disk.SYSTEM.openFile(path, OpenFlag.DIRECT);
+  private boolean isOnDevice(Path path, long offset, ByteBuffer content) throws IOException {
+    DiskFile file = environment.disk.openFile(path, OpenFlag.DIRECT);
     try (file) {
       ByteBuffer stored = ByteBuffer.allocate(content.remaining());
       return file.readFully(stored, offset) && stored.flip().equals(content);
@@ -166,15 +172,17 @@ final class IndexFiles implements AutoCloseable {
   /** Writes the missing one of a file and its mirror, as after an upgrade from release 0.2. */
   void createMissingCopy(long fileId) throws IOException {
     List<Path> copies = listCopies(fileId);
-    List<Path> existingFirst = Files.exists(copies.getFirst()) ? copies : copies.reversed();
+    List<Path> existingFirst =
+        environment.disk.fileExists(copies.getFirst()) ? copies : copies.reversed();
     Path target = existingFirst.getLast();
-    if (Files.exists(existingFirst.getFirst()) && Files.notExists(target)) {
+    if (environment.disk.fileExists(existingFirst.getFirst())
+        && !environment.disk.fileExists(target)) {
       Path temporary = target.resolveSibling(target.getFileName() + DurableFiles.TEMPORARY_SUFFIX);
       FullDisks.writeWhenSpace(
           target,
           () -> {
-            StoreFiles.copyZeroFilled(Disk.SYSTEM, existingFirst.getFirst(), temporary);
-            Disk.SYSTEM.renameDurably(temporary, target);
+            StoreFiles.copyZeroFilled(environment.disk, existingFirst.getFirst(), temporary);
+            environment.disk.renameDurably(temporary, target);
             return target;
           });
     }
@@ -185,18 +193,18 @@ final class IndexFiles implements AutoCloseable {
     for (long obsoleteId : List.copyOf(sizesByFileId.headMap(fileId).keySet())) {
       sizesByFileId.remove(obsoleteId);
       for (Path path : listCopies(obsoleteId)) {
-        NativeFile file = openFiles.remove(path);
+        StoreFile file = openFiles.remove(path);
         if (file != null) {
           file.close();
         }
-        Disk.SYSTEM.deleteFile(path);
+        environment.disk.deleteFile(path);
       }
     }
   }
 
   @Override
   public void close() {
-    openFiles.values().forEach(NativeFile::close);
+    openFiles.values().forEach(StoreFile::close);
     openFiles.clear();
   }
 }

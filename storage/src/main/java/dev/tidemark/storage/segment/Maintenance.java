@@ -1,6 +1,5 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import java.io.IOException;
@@ -33,18 +32,28 @@ final class Maintenance implements AutoCloseable {
   private static final long MAX_UNSAVED_UPDATES = 4_000_000;
 
   private final StoreState store;
-  private final VersionReader reader;
+
   private final Checkpointer checkpointer;
+  private final ChainMerger merger;
+  private final Compactor compactor;
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicBoolean manifestScrubPending = new AtomicBoolean();
   private volatile boolean stopping;
 
   Maintenance(StoreState store, VersionReader reader, Checkpointer checkpointer) {
-    this.reader = reader;
+
     this.store = store;
     this.checkpointer = checkpointer;
+    merger = new ChainMerger(store, reader, () -> stopping);
+    compactor = new Compactor(store, merger, () -> stopping);
+    store.index.getPages().forEach(page -> store.indexFiles.requestScrub(page.number));
+    if (store.environment.startsThreads) {
+      startThreads();
+    }
+  }
+
+  private void startThreads() {
     Queue<IndexPage> unloadedPages = new ConcurrentLinkedQueue<>(store.index.getPages());
-    unloadedPages.forEach(page -> store.indexFiles.requestScrub(page.number));
     for (int count = Math.min(LOADER_COUNT, unloadedPages.size()); count > 0; count--) {
       startThread("store-index-loader", () -> loadPages(unloadedPages));
     }
@@ -117,7 +126,7 @@ final class Maintenance implements AutoCloseable {
     store.checkpointLock.lock();
     try {
       if (pageNumber == null) {
-        MirroredFiles.repairFile(Disk.SYSTEM, store.directory.resolve(Manifest.FILE_NAME));
+        MirroredFiles.repairFile(store.disk, store.directory.resolve(Manifest.FILE_NAME));
       } else {
         store.indexFiles.scrubPage(store.index.getPage(pageNumber).getStoredState());
       }
@@ -129,19 +138,10 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void reclaimSpace() {
-    ChainMerger merger = new ChainMerger(store, reader, () -> stopping);
-    Compactor compactor = new Compactor(store, merger, () -> stopping);
     try {
       createMissingIndexCopies();
       while (!stopping) {
-        scrubMetadata();
-        store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
-        boolean deleted = checkpointer.deleteObsoleteSegment();
-        boolean compacted = compactor.compactSegment();
-        boolean merged = merger.mergeOldestChains();
-        if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
-          checkpointer.writeCheckpoint();
-        } else if (!deleted && !compacted && !merged) {
+        if (!runStep()) {
           LockSupport.parkNanos(IDLE_NANOS);
         }
       }
@@ -149,6 +149,20 @@ final class Maintenance implements AutoCloseable {
       logger.error("Compaction of {} failed", store.directory, e);
       store.recordFailure(e);
     }
+  }
+
+  /** Returns whether it found work. */
+  boolean runStep() throws IOException {
+    scrubMetadata();
+    store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
+    boolean deleted = checkpointer.deleteObsoleteSegment();
+    boolean compacted = compactor.compactSegment();
+    boolean merged = merger.mergeOldestChains();
+    if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
+      checkpointer.writeCheckpoint();
+      return true;
+    }
+    return deleted || compacted || merged;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.Disk;
-import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
@@ -9,7 +8,6 @@ import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,22 +42,22 @@ record Manifest(
   private static final int MAX_ENTRY_BYTES = 40;
 
   /** Reads or creates the manifest, and deletes the files written after it. */
-  static Manifest recoverDirectory(Path directory) throws IOException {
-    StoreFiles.prepareDirectory(Disk.SYSTEM, directory);
-    List<String> names = StoreFiles.listNames(Disk.SYSTEM, directory, "");
+  static Manifest recoverDirectory(Disk disk, Path directory) throws IOException {
+    StoreFiles.prepareDirectory(disk, directory);
+    List<String> names = StoreFiles.listNames(disk, directory, "");
     Path file = directory.resolve(FILE_NAME);
     if (names.isEmpty()) {
-      new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(directory);
-    } else if (Files.notExists(file) && Files.notExists(MirroredFiles.getMirror(file))) {
+      new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(disk, directory);
+    } else if (!disk.fileExists(file) && !disk.fileExists(MirroredFiles.getMirror(file))) {
       throw new DamagedRecordException(
           "Directory %s has files but no %s; it is damaged or is not an object store"
               .formatted(directory, FILE_NAME));
     }
-    Manifest manifest = readFrom(directory);
+    Manifest manifest = readFrom(disk, directory);
     // After a crash the mirror may be newer, and name the files that are deleted below.
-    MirroredFiles.repairFile(Disk.SYSTEM, file);
+    MirroredFiles.repairFile(disk, file);
     // The previous process may have died between renaming the manifest and syncing the rename.
-    DurableFiles.syncDirectory(directory);
+    disk.syncDirectory(directory);
     Set<String> obsoleteNames = new HashSet<>(names);
     manifest.segments.forEach(segment -> obsoleteNames.remove(Segment.formatName(segment.id())));
     for (long fileId : manifest.indexFileSizes.keySet()) {
@@ -69,14 +67,14 @@ record Manifest(
     }
     for (String name : obsoleteNames) {
       if (name.endsWith(Segment.SUFFIX) || name.endsWith(IndexFiles.SUFFIX)) {
-        Disk.SYSTEM.deleteFile(directory.resolve(name));
+        disk.deleteFile(directory.resolve(name));
       }
     }
     return manifest;
   }
 
   /** Makes the directory entries of the named files durable, and then the manifest. */
-  void writeTo(Path directory) throws IOException {
+  void writeTo(Disk disk, Path directory) throws IOException {
     int entryCount = 1 + segments.size() + indexFileSizes.size() + pages.size();
     ByteBuffer buffer = ByteBuffer.allocate(entryCount * MAX_ENTRY_BYTES);
     buffer.putLong(lastTid).putLong(historyBytes).putInt(lastSegmentId).putInt(segments.size());
@@ -92,18 +90,16 @@ record Manifest(
       buffer.putInt(page.number()).putInt(page.entryCount()).putLong(page.imageFileId());
       page.head().writeTo(buffer);
     }
-    DurableFiles.syncDirectory(directory);
+    disk.syncDirectory(directory);
     MirroredFiles.writeFile(
-        Disk.SYSTEM,
-        directory.resolve(FILE_NAME),
-        ChecksummedFiles.encodeFile(FORMAT, buffer.flip()));
+        disk, directory.resolve(FILE_NAME), ChecksummedFiles.encodeFile(FORMAT, buffer.flip()));
   }
 
-  static Manifest readFrom(Path directory) throws IOException {
+  static Manifest readFrom(Disk disk, Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     ByteBuffer buffer =
         ChecksummedFiles.decodeFile(
-            file, MirroredFiles.readFile(Disk.SYSTEM, file), OLDEST_FORMAT, FORMAT);
+            file, MirroredFiles.readFile(disk, file), OLDEST_FORMAT, FORMAT);
     long lastTid = buffer.getLong();
     long historyBytes = buffer.getLong();
     int lastSegmentId = buffer.getInt();
@@ -129,8 +125,9 @@ record Manifest(
           new IndexPage.State(
               buffer.getInt(), buffer.getInt(), buffer.getLong(), Pointer.readPointer(buffer)));
     }
-    if (!MirroredFiles.isIntact(Disk.SYSTEM, file)) {
-      checkMirrorIsCurrent(directory, indexFileSizes.isEmpty() ? 0 : indexFileSizes.lastKey());
+    if (!MirroredFiles.isIntact(disk, file)) {
+      checkMirrorIsCurrent(
+          disk, directory, indexFileSizes.isEmpty() ? 0 : indexFileSizes.lastKey());
     }
     return new Manifest(lastTid, historyBytes, lastSegmentId, segments, indexFileSizes, pages);
   }
@@ -139,11 +136,12 @@ record Manifest(
    * Release 0.2 updates no mirror, so its checkpoint leaves an index file above {@code lastFileId}
    * that has none. Opening at the outdated mirror would delete the data of that checkpoint.
    */
-  private static void checkMirrorIsCurrent(Path directory, long lastFileId) throws IOException {
-    for (String name : StoreFiles.listNames(Disk.SYSTEM, directory, IndexFiles.SUFFIX)) {
+  private static void checkMirrorIsCurrent(Disk disk, Path directory, long lastFileId)
+      throws IOException {
+    for (String name : StoreFiles.listNames(disk, directory, IndexFiles.SUFFIX)) {
       if (HexFormat.isHexDigit(name.charAt(0))
           && name.compareTo(IndexFiles.formatName(lastFileId)) > 0
-          && Files.notExists(MirroredFiles.getMirror(directory.resolve(name)))) {
+          && !disk.fileExists(MirroredFiles.getMirror(directory.resolve(name)))) {
         throw new DamagedRecordException(
             "File %s is missing or damaged, and its mirror is outdated: release 0.2 has since written %s"
                 .formatted(directory.resolve(FILE_NAME), name));

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A file descriptor with non-blocking reads and explicit write-back. Unlike a channel, it is not
  * closed by an interrupt. The owner keeps buffers alive during a call and closes it after the last.
  */
-final class NativeFile implements AutoCloseable {
+final class NativeFile implements StoreFile {
   private static final Logger logger = LoggerFactory.getLogger(NativeFile.class);
   private static final CFunction OPEN = CFunction.findFunction("open", true);
   private static final CFunction PREAD = CFunction.findFunction("pread", false);
@@ -72,7 +72,8 @@ final class NativeFile implements AutoCloseable {
     return new NativeFile(path, O_RDONLY_CLOEXEC | O_RDWR);
   }
 
-  void truncateFile(long sizeBytes) {
+  @Override
+  public void truncateFile(long sizeBytes) {
     FTRUNCATE.checkResult(FTRUNCATE.call(descriptor, sizeBytes), path);
   }
 
@@ -81,15 +82,13 @@ final class NativeFile implements AutoCloseable {
     FALLOCATE.call(descriptor, 0, 0, sizeBytes);
   }
 
-  void disableReadahead() {
+  @Override
+  public void disableReadahead() {
     FADVISE.call(descriptor, 0, 0, POSIX_FADV_RANDOM);
   }
 
-  /**
-   * Fills {@code target} unless the file ends first or a sector is unreadable, and returns the
-   * number of bytes read. Callers treat missing bytes as damage.
-   */
-  long readBytes(MemorySegment target, long offset) {
+  @Override
+  public long readBytes(MemorySegment target, long offset) {
     long byteCount = 0;
     while (byteCount < target.byteSize()) {
       long result =
@@ -115,8 +114,8 @@ final class NativeFile implements AutoCloseable {
     return byteCount;
   }
 
-  /** Reads the prefix of {@code target} that the page cache holds, and returns its length. */
-  long readResidentBytes(MemorySegment target, long offset) {
+  @Override
+  public long readResidentBytes(MemorySegment target, long offset) {
     if (PREADV2 == null) {
       return 0;
     }
@@ -129,7 +128,8 @@ final class NativeFile implements AutoCloseable {
     }
   }
 
-  void writeBytes(MemorySegment source, long offset) {
+  @Override
+  public void writeBytes(MemorySegment source, long offset) {
     for (long byteCount = 0; byteCount < source.byteSize(); ) {
       long result =
           PWRITE.call(
@@ -148,13 +148,14 @@ final class NativeFile implements AutoCloseable {
     return (result == -Libc.ENOSPC || result == -Libc.EDQUOT) && FullDisks.awaitSpace(path);
   }
 
-  /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
-  void startWriteBack(long offset, long length, boolean wait) {
+  @Override
+  public void startWriteBack(long offset, long length, boolean wait) {
     int flags = SYNC_FILE_RANGE_WRITE | (wait ? SYNC_FILE_RANGE_WAIT_AFTER : 0);
     SYNC_FILE_RANGE.checkResult(SYNC_FILE_RANGE.call(descriptor, offset, length, flags), path);
   }
 
-  void syncData() {
+  @Override
+  public void syncData() {
     FDATASYNC.checkResult(FDATASYNC.call(descriptor), path);
   }
 

@@ -1,11 +1,9 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,7 +24,7 @@ public final class NodeMirrors {
   public static NodeMirroringStore openMirror(
       SegmentObjectStore store, Path directory, long checkpointTid) {
     return new NodeMirroringStore(
-        store, tryOpenMirror(directory, checkpointTid), checkpointTid, () -> {});
+        store, tryOpenMirror(store, directory, checkpointTid), checkpointTid, () -> {});
   }
 
   /**
@@ -39,7 +37,7 @@ public final class NodeMirrors {
       long checkpointTid,
       BooleanSupplier hasFreeSpace,
       Runnable onRepair) {
-    SegmentObjectStore mirror = tryOpenMirror(directory, checkpointTid);
+    SegmentObjectStore mirror = tryOpenMirror(store, directory, checkpointTid);
     List<Path> missingFiles = mirror == null ? List.of() : mirror.listMissingLiveFiles();
     if (!missingFiles.isEmpty() && store.getLastTid() >= checkpointTid) {
       LOGGER.warn("The node mirror is rebuilt, because it lacks the segments {}", missingFiles);
@@ -64,12 +62,13 @@ public final class NodeMirrors {
     return new NodeMirroringStore(store, mirror, checkpointTid, onRepair);
   }
 
-  private static @Nullable SegmentObjectStore tryOpenMirror(Path directory, long checkpointTid) {
-    if (!Files.exists(directory)) {
+  private static @Nullable SegmentObjectStore tryOpenMirror(
+      SegmentObjectStore store, Path directory, long checkpointTid) {
+    if (!store.getEnvironment().fileExists(directory)) {
       return null;
     }
     try {
-      SegmentObjectStore mirror = SegmentObjectStore.open(directory);
+      SegmentObjectStore mirror = store.openSibling(directory);
       if (mirror.getLastTid() >= checkpointTid) {
         return mirror;
       }
@@ -85,15 +84,15 @@ public final class NodeMirrors {
   static SegmentObjectStore buildMirror(
       SegmentObjectStore store, Path directory, long checkpointTid, BooleanSupplier hasFreeSpace) {
     copyNodes(store, directory, checkpointTid, hasFreeSpace);
-    return SegmentObjectStore.open(directory);
+    return store.openSibling(directory);
   }
 
   /** The last TID is set last, so a start discards the result of an interrupted build. */
   private static void copyNodes(
       SegmentObjectStore store, Path directory, long checkpointTid, BooleanSupplier hasFreeSpace) {
-    FileTrees.deleteTree(directory);
+    deleteMirror(store, directory);
     checkFreeSpace(hasFreeSpace);
-    try (SegmentObjectStore mirror = SegmentObjectStore.open(directory)) {
+    try (SegmentObjectStore mirror = store.openSibling(directory)) {
       if (checkpointTid == 0) {
         return;
       }
@@ -109,8 +108,16 @@ public final class NodeMirrors {
       mirror.apply(checkpointTid, List.of());
       mirror.sync();
     } catch (DamagedRecordException | UncheckedIOException failure) {
-      FileTrees.deleteTree(directory);
+      deleteMirror(store, directory);
       throw failure;
+    }
+  }
+
+  private static void deleteMirror(SegmentObjectStore store, Path directory) {
+    try {
+      store.getEnvironment().disk.deleteTree(directory);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

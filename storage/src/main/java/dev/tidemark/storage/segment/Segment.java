@@ -31,7 +31,7 @@ final class Segment {
   final int id;
   final boolean holdsPatches;
   final long createdTid;
-  final long openedNanos = System.nanoTime();
+  final long openedNanos;
   volatile long sizeBytes;
   volatile boolean sealed;
   volatile long liveBytes;
@@ -48,16 +48,24 @@ final class Segment {
 
   private boolean trimmed;
 
+  private final StoreEnvironment environment;
   private final Path path;
   private final @Nullable SegmentWriter writer;
   private final long streamPosition;
-  private volatile @Nullable NativeFile file;
+  private volatile @Nullable StoreFile file;
 
   /** Shared by reads, and taken forever by {@link #closeFile}. */
   private final StampedLock closeLock = new StampedLock();
 
   /** Creates a segment whose first byte is at {@code streamPosition} of {@code writer}. */
-  Segment(Path directory, State state, @Nullable SegmentWriter writer, long streamPosition) {
+  Segment(
+      StoreEnvironment environment,
+      Path directory,
+      State state,
+      @Nullable SegmentWriter writer,
+      long streamPosition) {
+    this.environment = environment;
+    openedNanos = environment.nanoClock.getAsLong();
     this.writer = writer;
     this.streamPosition = streamPosition;
     id = state.id();
@@ -96,15 +104,18 @@ final class Segment {
   }
 
   /** Returns the file, which the first call opens or, for a new segment, creates. */
-  NativeFile getFile() {
-    NativeFile openFile = file;
+  StoreFile getFile() {
+    StoreFile openFile = file;
     return openFile != null ? openFile : openFile();
   }
 
-  private synchronized NativeFile openFile() {
-    NativeFile openFile = file;
+  private synchronized StoreFile openFile() {
+    StoreFile openFile = file;
     if (openFile == null) {
-      openFile = writer == null ? NativeFile.openFile(path) : writer.createFile(path);
+      openFile =
+          writer == null
+              ? environment.openFile(path, StoreFile.Mode.READ)
+              : writer.createFile(path);
       openFile.disableReadahead();
       file = openFile;
     }
@@ -147,7 +158,7 @@ final class Segment {
     if (blocking) {
       return getFile().readBytes(target, offset);
     }
-    NativeFile openFile = file;
+    StoreFile openFile = file;
     return openFile == null ? 0 : openFile.readResidentBytes(target, offset);
   }
 
@@ -172,7 +183,7 @@ final class Segment {
   /** Waits for the running reads, so that none of them pays for freeing a deleted file. */
   void closeFile() {
     var _ = closeLock.writeLock();
-    NativeFile openFile = file;
+    StoreFile openFile = file;
     if (openFile != null) {
       openFile.close();
     }

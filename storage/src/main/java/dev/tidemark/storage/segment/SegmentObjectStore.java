@@ -50,8 +50,9 @@ public final class SegmentObjectStore implements ObjectStore {
   private final RepairedHistory repairedHistory =
       new RepairedHistory(Runtime.getRuntime().maxMemory());
 
-  private SegmentObjectStore(Path directory, SegmentSettings settings, Manifest manifest) {
-    store = new StoreState(directory, settings, manifest);
+  private SegmentObjectStore(
+      StoreEnvironment environment, Path directory, SegmentSettings settings, Manifest manifest) {
+    store = new StoreState(environment, directory, settings, manifest);
     store.segments.openFiles();
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
@@ -66,8 +67,14 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   public static SegmentObjectStore open(Path directory, SegmentSettings settings) {
+    return open(StoreEnvironment.SYSTEM, directory, settings);
+  }
+
+  public static SegmentObjectStore open(
+      StoreEnvironment environment, Path directory, SegmentSettings settings) {
     try {
-      return new SegmentObjectStore(directory, settings, Manifest.recoverDirectory(directory));
+      return new SegmentObjectStore(
+          environment, directory, settings, Manifest.recoverDirectory(environment.disk, directory));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -76,6 +83,33 @@ public final class SegmentObjectStore implements ObjectStore {
   /** Returns the one file of the store in {@code directory} that is replaced as a whole. */
   public static Path getManifestFile(Path directory) {
     return directory.resolve(Manifest.FILE_NAME);
+  }
+
+  /**
+   * In a {@linkplain StoreEnvironment#createDeterministic deterministic environment}, writes the
+   * due chunks and does one step of compaction. As with the threads, a failure stops later changes.
+   *
+   * @return whether it found work
+   */
+  public boolean runBackgroundStep() {
+    Invariant.check(!store.environment.startsThreads, "the store has no threads of its own");
+    try {
+      store.writers.forEach(SegmentWriter::writeDueChunks);
+      store.checkFailure();
+      return maintenance.runStep();
+    } catch (IOException | UncheckedIOException failure) {
+      store.recordFailure(failure);
+      return false;
+    }
+  }
+
+  /** Opens another store with this one's environment and settings. */
+  SegmentObjectStore openSibling(Path directory) {
+    return open(store.environment, directory, store.settings);
+  }
+
+  StoreEnvironment getEnvironment() {
+    return store.environment;
   }
 
   List<Path> listMissingLiveFiles() {

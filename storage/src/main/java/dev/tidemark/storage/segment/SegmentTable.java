@@ -3,7 +3,6 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,18 +20,22 @@ final class SegmentTable {
 
   private static final long MAX_SEGMENT_BYTES = 512 << 20;
 
+  private final StoreEnvironment environment;
   private final Path directory;
   private final long minSegmentBytes;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
-  private final SpareFiles spareFiles = new SpareFiles();
+  private final SpareFiles spareFiles;
   private int lastId;
 
-  SegmentTable(Path directory, long minSegmentBytes, Manifest manifest) {
+  SegmentTable(
+      StoreEnvironment environment, Path directory, long minSegmentBytes, Manifest manifest) {
+    this.environment = environment;
+    spareFiles = new SpareFiles(environment);
     this.directory = directory;
     this.minSegmentBytes = minSegmentBytes;
     lastId = manifest.lastSegmentId();
     for (Segment.State state : manifest.segments()) {
-      segments.put(state.id(), new Segment(directory, state, null, 0));
+      segments.put(state.id(), new Segment(environment, directory, state, null, 0));
     }
   }
 
@@ -84,7 +87,7 @@ final class SegmentTable {
             listPatchSegments().stream().dropWhile(segment -> segment.liveBytes == 0))
         .filter(segment -> segment.sealed)
         .map(Segment::getPath)
-        .filter(Files::notExists)
+        .filter(path -> !environment.fileExists(path))
         .toList();
   }
 
@@ -111,6 +114,7 @@ final class SegmentTable {
     } while (segments.containsKey(lastId));
     Segment segment =
         new Segment(
+            environment,
             directory,
             new Segment.State(lastId, writer.writesPatches(), tid, 0, 0, 0),
             writer,

@@ -40,7 +40,10 @@ final class SegmentWriter implements AutoCloseable {
   private final long chunkBytes;
   private final Stream stream;
   private final Queue<Segment> unwrittenSegments = new ConcurrentLinkedQueue<>();
-  private final Thread thread;
+
+  /** Null if the callers write the chunks. */
+  private final @Nullable Thread thread;
+
   private @Nullable Segment activeSegment;
   private long targetSegmentBytes;
   private volatile long appendedPosition;
@@ -49,13 +52,23 @@ final class SegmentWriter implements AutoCloseable {
   private long requestedPosition;
   private boolean closed;
 
-  SegmentWriter(Stream stream, SegmentTable table, SegmentSettings settings, Arena arena) {
+  SegmentWriter(
+      Stream stream,
+      SegmentTable table,
+      SegmentSettings settings,
+      StoreEnvironment environment,
+      Arena arena) {
     this.table = table;
     this.stream = stream;
     ring = Libc.mapMemory(settings.bufferBytes(), true, arena);
     chunkBytes = settings.chunkBytes();
-    thread = Thread.ofPlatform().name(stream.threadName).daemon().unstarted(this::writeChunks);
-    thread.start();
+    thread =
+        environment.startsThreads
+            ? Thread.ofPlatform().name(stream.threadName).daemon().unstarted(this::writeChunks)
+            : null;
+    if (thread != null) {
+      thread.start();
+    }
   }
 
   boolean writesPatches() {
@@ -108,7 +121,7 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  NativeFile createFile(Path path) {
+  StoreFile createFile(Path path) {
     return table.getSpareFiles().takeFile(path);
   }
 
@@ -138,6 +151,9 @@ final class SegmentWriter implements AutoCloseable {
       synchronized (this) {
         requestedPosition = Math.max(requestedPosition, position);
         notifyAll();
+        if (thread == null) {
+          writeDueChunks();
+        }
         while (writtenPosition < position) {
           checkFailure();
           Invariant.check(!closed, "the store is open");
@@ -151,6 +167,18 @@ final class SegmentWriter implements AutoCloseable {
     Throwable cause = failure;
     if (cause != null) {
       throw new UncheckedIOException(new IOException(cause.getMessage(), cause));
+    }
+  }
+
+  /** Does the work of the writer's thread, in an environment without threads. */
+  synchronized void writeDueChunks() {
+    try {
+      for (long endPosition;
+          failure == null && !closed && (endPosition = findChunkEnd()) != writtenPosition; ) {
+        writeChunk(unwrittenSegments.element(), endPosition);
+      }
+    } catch (UncheckedIOException e) {
+      failure = e;
     }
   }
 
@@ -199,7 +227,7 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   private void writeChunk(Segment segment, long endPosition) {
-    NativeFile file = segment.getFile();
+    StoreFile file = segment.getFile();
     long startPosition = writtenPosition;
     for (long position = startPosition; position < endPosition; ) {
       long ringOffset = position % ring.byteSize();
@@ -224,7 +252,7 @@ final class SegmentWriter implements AutoCloseable {
       wait();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted while waiting for " + thread.getName(), e);
+      throw new IllegalStateException("Interrupted while waiting for " + stream.threadName, e);
     }
   }
 
@@ -235,6 +263,8 @@ final class SegmentWriter implements AutoCloseable {
       closed = true;
       notifyAll();
     }
-    Threads.joinThread(thread);
+    if (thread != null) {
+      Threads.joinThread(thread);
+    }
   }
 }

@@ -1,6 +1,6 @@
 package dev.tidemark.storage.segment;
 
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every 32nd version of a frequently written object a pointer 32 versions back, and every
@@ -23,15 +23,19 @@ final class SkipPointers {
     long longAnchor;
   }
 
-  private final Slot[] slots =
-      Stream.generate(Slot::new).limit(1 << SLOT_BITS).toArray(Slot[]::new);
+  private final @Nullable Slot[] slots = new Slot[1 << SLOT_BITS];
 
   /** Returns the skip pointer for a new version that supersedes {@code previousAddress}. */
   long addVersion(long oid, long previousAddress) {
     if (previousAddress == RecordAddress.NONE) {
       return RecordAddress.NONE;
     }
-    Slot slot = slots[(int) ((oid * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS))];
+    int index = (int) ((oid * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
+    Slot slot = slots[index];
+    if (slot == null) {
+      slot = new Slot();
+      slots[index] = slot;
+    }
     if (slot.oid != oid) {
       if (--slot.credit > 0) {
         return RecordAddress.NONE;

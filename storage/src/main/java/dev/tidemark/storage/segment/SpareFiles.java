@@ -4,7 +4,6 @@ import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FullDisks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -27,34 +26,41 @@ final class SpareFiles {
   private record Spare(Path path, long sizeBytes, long addedNanos) {}
 
   private final Deque<Spare> spares = new ConcurrentLinkedDeque<>();
-  private long nextDeletionNanos = System.nanoTime();
+  private final StoreEnvironment environment;
+  private long nextDeletionNanos;
+
+  SpareFiles(StoreEnvironment environment) {
+    this.environment = environment;
+    nextDeletionNanos = environment.nanoClock.getAsLong();
+  }
 
   /** Keeps or deletes a closed file. One that an export still links to must never change. */
   void addFile(Path path) throws IOException {
-    if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
-      spares.add(new Spare(path, Files.size(path), System.nanoTime()));
+    Disk.FileStatus status = environment.disk.findStatus(path);
+    if (status != null && status.linkCount() == 1) {
+      spares.add(new Spare(path, status.sizeBytes(), environment.nanoClock.getAsLong()));
     } else {
-      Disk.SYSTEM.deleteFile(path);
+      environment.disk.deleteFile(path);
     }
   }
 
   /** Opens a new file at {@code path} for writing. It may have arbitrary content. */
-  NativeFile takeFile(Path path) {
+  StoreFile takeFile(Path path) {
     Spare spare = spares.pollFirst();
     if (spare == null) {
-      return NativeFile.createFile(path);
+      return environment.openFile(path, StoreFile.Mode.CREATE);
     }
     try {
       FullDisks.writeWhenSpace(
           path,
           () -> {
-            Disk.SYSTEM.renameFile(spare.path(), path);
+            environment.disk.renameFile(spare.path(), path);
             return path;
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return NativeFile.openForWriting(path);
+    return environment.openFile(path, StoreFile.Mode.WRITE);
   }
 
   /**
@@ -63,18 +69,19 @@ final class SpareFiles {
    */
   void deleteExpiredFile(Duration lifetime) throws IOException {
     Spare oldest = spares.peekFirst();
-    long startNanos = System.nanoTime();
+    long startNanos = environment.nanoClock.getAsLong();
     if (oldest != null
         && (spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos())
         && (startNanos - nextDeletionNanos >= 0 || isSpaceScarce(oldest.path()))
         && spares.remove(oldest)) {
-      Disk.SYSTEM.deleteFile(oldest.path());
-      nextDeletionNanos = startNanos + DELETION_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
+      environment.disk.deleteFile(oldest.path());
+      nextDeletionNanos =
+          startNanos + DELETION_INTERVAL_FACTOR * (environment.nanoClock.getAsLong() - startNanos);
     }
   }
 
-  private boolean isSpaceScarce(Path path) {
-    return getSizeBytes() > path.toFile().getUsableSpace() / SCARCE_SPACE_DIVISOR;
+  private boolean isSpaceScarce(Path path) throws IOException {
+    return getSizeBytes() > environment.disk.getUsableBytes(path) / SCARCE_SPACE_DIVISOR;
   }
 
   long getSizeBytes() {

@@ -1,9 +1,9 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,6 +20,8 @@ final class StoreState implements AutoCloseable {
   /** Guards the other two writers and changes to the index and space accounting. Taken last. */
   final ReentrantLock writeLock = new ReentrantLock();
 
+  final StoreEnvironment environment;
+  final Disk disk;
   final Path directory;
   final SegmentSettings settings;
   final SegmentTable segments;
@@ -44,17 +46,22 @@ final class StoreState implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private volatile @Nullable Throwable failure;
 
-  StoreState(Path directory, SegmentSettings settings, Manifest manifest) {
+  StoreState(
+      StoreEnvironment environment, Path directory, SegmentSettings settings, Manifest manifest) {
+    this.environment = environment;
+    disk = environment.disk;
     this.directory = directory;
     this.settings = settings;
     lastTid = manifest.lastTid();
     history = new HistoryMeter(lastTid, manifest.historyBytes());
-    segments = new SegmentTable(directory, settings.minSegmentBytes(), manifest);
-    indexFiles = new IndexFiles(directory, manifest.indexFileSizes());
+    segments = new SegmentTable(environment, directory, settings.minSegmentBytes(), manifest);
+    indexFiles = new IndexFiles(environment, directory, manifest.indexFileSizes());
     index = new ObjectIndex(manifest.pages(), indexFiles, arena);
-    hotWriter = new SegmentWriter(SegmentWriter.Stream.HOT, segments, settings, arena);
-    coldWriter = new SegmentWriter(SegmentWriter.Stream.COLD, segments, settings, arena);
-    patchWriter = new SegmentWriter(SegmentWriter.Stream.PATCHES, segments, settings, arena);
+    hotWriter = new SegmentWriter(SegmentWriter.Stream.HOT, segments, settings, environment, arena);
+    coldWriter =
+        new SegmentWriter(SegmentWriter.Stream.COLD, segments, settings, environment, arena);
+    patchWriter =
+        new SegmentWriter(SegmentWriter.Stream.PATCHES, segments, settings, environment, arena);
     writers = List.of(hotWriter, coldWriter, patchWriter);
   }
 
@@ -84,8 +91,7 @@ final class StoreState implements AutoCloseable {
 
   /** On a nearly full disk, maintenance waits for deletions instead of failing a write. */
   boolean hasSpaceFor(long copiedBytes) throws IOException {
-    return Files.getFileStore(directory).getUsableSpace()
-        >= 2 * (copiedBytes + settings.minSegmentBytes());
+    return disk.getUsableBytes(directory) >= 2 * (copiedBytes + settings.minSegmentBytes());
   }
 
   long getHistoryBytes() {

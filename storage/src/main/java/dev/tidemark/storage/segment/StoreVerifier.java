@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -64,8 +65,9 @@ public final class StoreVerifier {
    */
   public static Report inspectStore(Path directory, long horizonTid, Runnable cancellationCheck)
       throws IOException {
-    Manifest manifest = Manifest.readFrom(directory);
-    try (StoreState store = new StoreState(directory, SegmentSettings.DEFAULT, manifest);
+    Manifest manifest = Manifest.readFrom(Disk.SYSTEM, directory);
+    try (StoreState store =
+            new StoreState(StoreEnvironment.SYSTEM, directory, SegmentSettings.DEFAULT, manifest);
         Arena arena = Arena.ofConfined()) {
       MemorySegment scratchPage = arena.allocate(IndexPage.PAGE_BYTES);
       for (IndexPage.State page : manifest.pages()) {

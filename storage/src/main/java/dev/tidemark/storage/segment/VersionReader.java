@@ -1,6 +1,5 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.Limits;
@@ -267,7 +266,7 @@ final class VersionReader {
     ByteBuffer buffer = ByteBuffer.allocate((int) RecordAddress.getRoundedBytes(address));
     DiskFile file;
     try {
-      file = Disk.SYSTEM.openFile(segment.getPath(), OpenFlag.DIRECT);
+      file = store.disk.openFile(segment.getPath(), OpenFlag.DIRECT);
     } catch (NoSuchFileException _) {
       return MemorySegment.NULL;
     } catch (IOException e) {

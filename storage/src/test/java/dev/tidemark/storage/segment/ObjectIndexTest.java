@@ -25,7 +25,9 @@ final class ObjectIndexTest {
 
   @BeforeEach
   void createIndex(@TempDir Path directory) {
-    index = new ObjectIndex(List.of(), new IndexFiles(directory, Map.of()), arena);
+    index =
+        new ObjectIndex(
+            List.of(), new IndexFiles(StoreEnvironment.SYSTEM, directory, Map.of()), arena);
     // Links the native calls before any measurement.
     index.putEntry(1, 1, 1);
     var _ = index.takeDeltas();

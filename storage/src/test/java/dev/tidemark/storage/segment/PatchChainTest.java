@@ -166,7 +166,7 @@ final class PatchChainTest {
     }
     store.exportTo(exportDirectory);
 
-    assertThat(Manifest.readFrom(exportDirectory).segments())
+    assertThat(Manifest.readFrom(Disk.SYSTEM, exportDirectory).segments())
         .anyMatch(segment -> segment.sizeBytes() == 0);
     assertThat(StoreVerifier.verifyStore(exportDirectory)).isZero();
   }
@@ -352,7 +352,7 @@ final class PatchChainTest {
 
   private List<Path> listPatchFiles() throws IOException {
     List<String> names = StoreFiles.listNames(Disk.SYSTEM, directory, Segment.SUFFIX);
-    return Manifest.readFrom(directory).segments().stream()
+    return Manifest.readFrom(Disk.SYSTEM, directory).segments().stream()
         .filter(Segment.State::holdsPatches)
         .map(segment -> Segment.formatName(segment.id()))
         .filter(names::contains)

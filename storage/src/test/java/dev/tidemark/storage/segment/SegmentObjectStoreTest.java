@@ -396,7 +396,7 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void spareFileIsReusedUnlessAnExportLinksToIt() throws IOException {
-    SpareFiles spares = new SpareFiles();
+    SpareFiles spares = new SpareFiles(StoreEnvironment.SYSTEM);
     Path exported = Files.write(directory.resolve("exported"), new byte[] {1});
     Files.createLink(directory.resolve("link"), exported);
     spares.addFile(exported);
