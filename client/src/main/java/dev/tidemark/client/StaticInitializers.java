@@ -19,6 +19,7 @@ final class StaticInitializers {
       client.Isolation
       client.ListenerQueue
       client.NodeCache
+      client.Priority
       client.References
       client.TidemarkClientBuilder
       client.TransactionRunner
@@ -37,12 +38,14 @@ final class StaticInitializers {
       client.core.ErrorRecovery
       client.core.Handshake
       client.core.Heartbeat
+      client.core.Lease
       client.core.LinkManager
       client.core.LockWaits
       client.core.MessageDispatcher
       client.core.Operation
       client.core.Rebalancer
       client.core.Refusals$1
+      client.core.RetryBudget
       client.core.RoundTripProbe
       client.core.ServerSelector
       client.core.Session
@@ -59,7 +62,8 @@ final class StaticInitializers {
       protocol.Message$Verdict
       protocol.ObjectKind
       protocol.OidGaps
-      protocol.TypedObjects
+      protocol.OidPools
+      protocol.RequestSize
       protocol.stream.FlowLimits
       protocol.stream.TransferSink
       protocol.wire.Lane
