@@ -1,6 +1,6 @@
 # Bug 238: a third word selected nothing
 
-- **Found by** a model-written trial of the guide.
+- **Found by** a model-written test of plain use.
 - **Symptom.** `withBothKeys(a, b).equalTo(c)` was empty for all data, as was `equalTo(a).equalTo(b)` on a word index.
 - **Cause.** Every condition narrows one interval of keys. On a multi-valued index, a reader expects it to test another key of the member.
 - **Fix.** There, only a bound may be combined with a bound or one prefix, and any other second condition throws.
