@@ -11,6 +11,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Change log and summaries](change-log.md)
 - [Checking every load at 800,000 loads a second](checker.md)
 - [Cluster identity](cluster-identity.md)
+- [Keeping OIDs within a restore's margin](oid-margin.md)
 - [Commit times and wrong clocks](commit-times.md)
 - [Reference checks](reference-checks.md)
 - [One primary, and clients on every server](topology.md)

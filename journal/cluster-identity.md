@@ -71,3 +71,12 @@ the 2^40 OIDs; at a rate that lasts for years, two restores a few seconds apart 
 therefore `limit * age / (age + 30 days)`, with half of the unissued OIDs as the limit, on top of 2^30 for
 bursts such as an import. These rates are calculated, not measured. Two restores of one backup overlap if the
 first issues more OIDs than the margin grew between the two commands.
+
+## Following a recovery
+
+Three voters in one site were lost, and `member recover` made a cluster at two read replicas in another. Clients listed all five, so it never had a majority, and neither
+running nor new clients used it. The majority is there for restore drills, but a recovery retires the old cluster and cannot be a drill. An `Identity` therefore lists the retired servers.
+A client of a retired cluster follows at any one address. For a new client, a retired server's address counts for the successor, as a silent member's does.
+
+The list is `replication.superseded_servers`, which already decides what is retired; a flag in each ancestor would have changed the checkpoint and the backup. A server reports it only if its own
+parent is in it, because a test copy of a recovered cluster inherits the setting.
