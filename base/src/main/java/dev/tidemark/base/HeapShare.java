@@ -7,17 +7,14 @@ public enum HeapShare {
   /** What connections hold, the windows of uploads, and the disk reads in flight. */
   WINDOWS(12, 4L << 30),
 
-  /** Partly received votes and reservations. */
-  UPLOADS(20, 1L << 30),
+  /** The pool of the commits that are being decoded, validated, logged or applied. */
+  COMMITS(52, 3L << 30),
 
-  /** Commits from their admission until they are applied, with the map nodes that they change. */
-  COMMITS(38, 2L << 30),
-
-  /** The locks of granted reservations. */
-  RESERVATIONS(4, 256L << 20),
+  /** Small votes and reservations that wait. The others wait in files. */
+  SPOOL(3, 256L << 20),
 
   /** The primary's memory of recently written keys. */
-  RECENT_KEYS(10, Long.MAX_VALUE),
+  RECENT_KEYS(8, Long.MAX_VALUE),
 
   /** The cache of change summaries, and the newest large invalidation record. */
   CATCH_UP(2, 256L << 20),
@@ -40,7 +37,8 @@ public enum HeapShare {
   /** Decoded map nodes. It gets only what the other shares leave of {@link #TOTAL_PERCENT}. */
   NODE_CACHE(25, Long.MAX_VALUE);
 
-  private static final int TOTAL_PERCENT = 99;
+  /** The rest is for the collector, and for the server's fixed structures. */
+  private static final int TOTAL_PERCENT = 88;
 
   private final int percent;
   private final long maxBytes;

@@ -332,15 +332,14 @@ public sealed interface Message {
   record QueryOutcome(CommitId commitId) implements PrimaryRequest {}
 
   /**
-   * Reserves either locks or memory, until it is released or expires. Answered by {@link Reserved}
-   * once it is held. Other writers wait for the locks until a vote consumes them. It replaces an
-   * earlier reservation with the same random ID, so an empty one is a release, answered by {@link
-   * Done}.
+   * Reserves locks, until it is released or expires. Answered by {@link Reserved} once it is held.
+   * Other writers wait for the locks until a vote consumes them. It replaces an earlier reservation
+   * with the same random ID, so an empty one is a release, answered by {@link Done}.
    *
    * @param snapshotTid the snapshot of the attempt that conflicted
    * @param mapWrites in strictly ascending OID order; they lock what they would in a vote
-   * @param uploadBytes the {@link VoteCost} of a vote that the client is about to send, or 0
-   * @param holdsLocks whether that vote consumes a reservation of locks
+   * @param clientId as in its commit IDs
+   * @param batch as in its votes
    */
   record Reserve(
       long reservationId,
@@ -349,8 +348,8 @@ public sealed interface Message {
       long[] checkedOids,
       long[] deletedOids,
       List<Write> mapWrites,
-      long uploadBytes,
-      boolean holdsLocks)
+      long clientId,
+      boolean batch)
       implements PrimaryRequest, Bulk {
     private static final long[] NONE = {};
 
@@ -361,10 +360,6 @@ public sealed interface Message {
 
     public static Reserve createRelease(long reservationId) {
       return new Reserve(reservationId, NONE);
-    }
-
-    public static Reserve createUpload(long reservationId, long uploadBytes, boolean holdsLocks) {
-      return new Reserve(reservationId, 0, NONE, NONE, NONE, List.of(), uploadBytes, holdsLocks);
     }
 
     public long getOidCount() {

@@ -1,5 +1,6 @@
 package dev.tidemark.server;
 
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.replication.LogListener;
@@ -7,9 +8,11 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.ClusterClock;
 import dev.tidemark.server.commit.CommitContext;
+import dev.tidemark.server.commit.CommitLimits;
 import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.commit.admission.ApplyReporter;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
@@ -108,12 +111,23 @@ public final class ServerCore {
     ClusterClock clock =
         new ClusterClock(
             environment.clock(), scheduler::getNanos, environment.memberId(), this::listVoterIds);
+    Executor loadExecutor = scheduler.guard(environment.loadExecutor());
+    Spool spool =
+        new Spool(
+            environment.spoolDirectory(),
+            HeapShare.SPOOL.getBytes(settings.heapBytes()),
+            () -> environment.diskSpace().get().freeBytes(),
+            settings.minFreeBytes(),
+            loadExecutor);
     commitContext =
         new CommitContext(
             settings,
             environment,
             scheduler,
+            loadExecutor,
             catchUpExecutor,
+            spool,
+            new CommitLimits(settings.heapBytes()),
             state,
             evaluator.getOverwrites(),
             clock,
@@ -139,8 +153,7 @@ public final class ServerCore {
         new SessionContext(
             settings,
             environment,
-            ReadQueues.create(
-                settings.heapBytes(), scheduler.guard(environment.loadExecutor()), catchUpExecutor),
+            ReadQueues.create(settings.heapBytes(), loadExecutor, catchUpExecutor),
             state,
             stateMachine.getTail(),
             new CatchUpReader(
@@ -233,6 +246,10 @@ public final class ServerCore {
 
   public ServerCounters getCounters() {
     return counters;
+  }
+
+  public Spool getSpool() {
+    return commitContext.spool();
   }
 
   public ConflictStatistics getConflicts() {

@@ -2,6 +2,7 @@ package dev.tidemark.server;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
  * Everything outside a {@link ServerCore}: real in a server process, simulated in tests.
  *
  * @param checkpointWriter durably and atomically replaces the stored checkpoint
+ * @param spoolDirectory is on the disk that {@code diskSpace} describes
  * @param commitScheduler runs the coordinator and forwarding; it belongs to {@code connector}
  * @param loadExecutor runs loads that wait for the disk
  * @param catchUpExecutor runs change log reads; its thread count is their share of the server
@@ -31,6 +33,7 @@ public record ServerEnvironment(
     ReplicatedLog log,
     Consumer<ReplicatedState> checkpointWriter,
     Supplier<DiskSpace> diskSpace,
+    Spool.Directory spoolDirectory,
     Connector connector,
     Scheduler commitScheduler,
     Executor loadExecutor,

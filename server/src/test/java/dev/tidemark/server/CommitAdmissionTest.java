@@ -2,6 +2,7 @@ package dev.tidemark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
@@ -22,11 +23,14 @@ import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +44,11 @@ class CommitAdmissionTest {
 
   private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
   private final ScriptedServer.Client client = server.connect();
+
+  @AfterEach
+  void checkMemory() {
+    server.checkCommitMemory();
+  }
 
   @BeforeEach
   void allocateOids() {
@@ -128,15 +137,13 @@ class CommitAdmissionTest {
   }
 
   @Test
-  void voteWithAReservationIsRefusedBesideAVoteThatBorrows() {
+  void largestVoteIsSavedBesideAGrantedOne() {
     assertThat(client.call(client.createVote(false, 0, NO_OIDS, createMaps(1, 13_000))))
         .isInstanceOf(Voted.class);
     client.call(new Message.Reserve(7, new long[] {20_000}));
 
     assertThat(client.call(client.createVote(true, 7, NO_OIDS, createMaps(20_000, 13_000))))
-        .isInstanceOfSatisfying(
-            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-    assertThat(client.commit(createObject(20_000, 1))).isPositive();
+        .isInstanceOf(Saved.class);
   }
 
   private static Write createKeyPuts(IntStream keys) {
@@ -151,43 +158,52 @@ class CommitAdmissionTest {
   }
 
   @Test
-  void largeCommitsMustFitTheHeapTogether() {
+  void largeCommitsTakeTheHeapInTurnsWhileSmallOnesPass() {
     createMap(70_000);
-    Vote granted = client.createVote(false, 0, NO_OIDS, createObject(2, 2 * MIB));
-    client.call(granted);
-    Write puts = createPuts(4096, streamKeys(70_000, 50));
+    ScriptedServer.Client other = server.connect();
+    server.setCommitting(false);
+    List<Long> requestIds =
+        List.of(
+            client.submit(client.createCommit(createObject(2, 2 * MIB))),
+            client.submit(client.createCommit(createPuts(4096, streamKeys(70_000, 50)))),
+            client.submit(client.createCommit(createObject(3, 2 * MIB))));
+    long smallId = other.submit(other.createCommit(createObject(4, 100)));
 
-    assertRefused(ErrorCode.OVERLOADED, createObject(3, 2 * MIB));
-    assertRefused(ErrorCode.OVERLOADED, puts);
-    assertThat(client.commit(createObject(3, 400_000))).isPositive();
-    client.call(new Message.Finish(granted.commitId(), 0));
-    assertThat(client.commit(puts)).isPositive();
+    server.commitUntil(() -> other.getReply(smallId) != null);
+    assertThat(client.getReply(requestIds.getLast())).isNull();
+    server.setCommitting(true);
+    server.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(other.getReply(smallId)).isInstanceOf(Saved.class);
+    assertThat(requestIds).allMatch(id -> client.getReply(id) instanceof Saved);
   }
 
   @Test
   void primaryRetainsOneCopyOfEachStagedEnvelope() {
-    for (int commitIndex = 0; commitIndex < 3; commitIndex++) {
-      Write[] writes = {createObject(1, 525_000), createObject(2, 100), createObject(3, 525_000)};
-      long tid = client.commit(writes);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    Write[] writes = {createObject(1, 525_000), createObject(2, 100), createObject(3, 525_000)};
+    server.setCommitting(false);
+    long requestId = client.submit(client.createCommit(writes));
 
-      for (Write write : writes) {
-        assertThat(server.store.load(write.oid(), tid).envelope())
-            .withFailMessage("apply copied the envelope of object %s", write.oid())
-            .isSameAs(write.envelope());
-      }
-      client.commit(createObject(4, 100));
-    }
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    server.setCommitting(true);
+
+    assertThat(client.getReply(requestId)).isInstanceOf(Saved.class);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+        .as("bytes that apply allocates: two copies of the parts, but no envelopes")
+        .isLessThan(5 * 525_000);
   }
 
   @Test
-  void voteWithAReservationTakesTheMemoryOfItsWaiters() {
+  void waitingAndGrantedVotesHoldNoPooledHeap() {
     client.call(new Message.Reserve(7, new long[] {2}));
     long waitingId = client.submit(client.createCommit(createObject(2, 2 * MIB)));
     assertThat(client.getReply(waitingId)).isNull();
 
     assertThat(client.call(client.createVote(false, 7, NO_OIDS, createObject(2, 2 * MIB))))
         .isInstanceOf(Voted.class);
-    assertThat(((Refused) client.getReply(waitingId)).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(client.getReply(waitingId)).isNull();
+    assertThat(server.core.getCounters().admission.poolBytes).hasValue(0);
   }
 
   @ParameterizedTest
@@ -218,7 +234,7 @@ class CommitAdmissionTest {
   @Test
   void eachNewMapIsCharged() {
     Write[] creates =
-        IntStream.rangeClosed(1, 16_000)
+        IntStream.rangeClosed(1, 20_000)
             .mapToObj(oid -> createWrite(oid, 4096, map -> map.reset(MapWrite.Action.CREATE)))
             .toArray(Write[]::new);
 
@@ -318,11 +334,19 @@ class CommitAdmissionTest {
   }
 
   @Test
-  void grantedLargeVoteRefusesOnlyVotesOfItsSize() {
-    assertThat(vote(createObject(1, MIB))).isInstanceOf(Voted.class);
+  void grantedVotesBeyondTheHeapAreAllFinished() {
+    List<Vote> votes = new ArrayList<>();
+    for (long oid = 1; oid <= 12; oid++) {
+      votes.add(client.createVote(false, 0, NO_OIDS, createObject(oid, 2 * MIB)));
+      assertThat(client.call(votes.getLast())).isInstanceOf(Voted.class);
+    }
+    assertThat(vote(createObject(20, 100))).isInstanceOf(Voted.class);
 
-    assertThat(vote(createObject(2, 100))).isInstanceOf(Voted.class);
-    assertThat(((Refused) vote(createObject(3, MIB))).code()).isEqualTo(ErrorCode.OVERLOADED);
+    List<Long> finishIds =
+        votes.stream().map(vote -> client.submit(new Message.Finish(vote.commitId(), 0))).toList();
+    server.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(finishIds).allMatch(id -> client.getReply(id) instanceof Saved);
   }
 
   @Test

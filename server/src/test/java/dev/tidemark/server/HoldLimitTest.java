@@ -3,7 +3,6 @@ package dev.tidemark.server;
 import static dev.tidemark.server.ScriptedServer.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -86,25 +85,6 @@ class HoldLimitTest {
     assertThat(holder.call(holder.createVote(true, 7, NONE, write(1, Write.BLIND))))
         .isInstanceOf(Saved.class);
     assertThat(other.getReply(earlier)).isInstanceOf(Conflict.class);
-  }
-
-  @Test
-  void largeUploadWaitsForTheOneBeforeItUntilThatExpires() {
-    holder.call(Reserve.createUpload(7, Limits.MAX_COMMIT_BYTES, false));
-    long waiter = other.submit(Reserve.createUpload(8, Limits.MAX_COMMIT_BYTES, false));
-    other.commit(write(1, Write.CREATE));
-    renewFor(Duration.ofSeconds(2));
-    assertThat(other.getReply(waiter)).isNull();
-
-    server.scheduler.runFor(PERIOD.plusMillis(1));
-    assertThat(other.getReply(waiter)).isInstanceOf(Reserved.class);
-  }
-
-  @Test
-  void uploadThatCanNeverFitIsRefusedForGood() {
-    Refused refused = (Refused) holder.call(Reserve.createUpload(7, 1L << 30, false));
-    assertThat(refused.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
-    assertThat(refused.reason()).contains("heap of 4GiB", "-Xmx8192m");
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,11 @@ class LockWaitTest {
   private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
   private final ScriptedServer.Client client = server.connect();
   private Vote heldVote;
+
+  @AfterEach
+  void checkMemory() {
+    server.checkCommitMemory();
+  }
 
   @BeforeEach
   void grantVote() {

@@ -4,22 +4,20 @@ import static dev.tidemark.server.CommitAdmissionTest.createObject;
 import static dev.tidemark.server.CommitAdmissionTest.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Done;
+import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.RenewReservation;
-import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
-import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
@@ -30,13 +28,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The budget for granted reservations, which is 655 KiB with a heap of 16 MiB. */
+/**
+ * Reservations and their votes on a heap of 16 MiB, of which the spool gets 500 KB. Whatever their
+ * size, they lock exactly what they name, make progress, and stay within their shares.
+ */
 class ReservationMemoryTest {
   private static final int MIB = 1 << 20;
   private static final int LARGE_OID_COUNT = 40_000;
@@ -45,34 +47,30 @@ class ReservationMemoryTest {
   private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
   private final ScriptedServer.Client client = server.connect();
 
+  @AfterEach
+  void checkMemory() {
+    server.checkCommitMemory();
+  }
+
   @BeforeEach
   void allocateOids() {
     client.call(new AllocateOids(900_000, 0));
   }
 
   @ParameterizedTest
-  @CsvSource({"10000, 6", "40000, 1"})
-  void reservationsAboveTheBudgetExpireAndTheirVotesCommit(int oidCount, int expectedHeldCount) {
+  @ValueSource(ints = {600, 10_000, 40_000})
+  void reservationsBeyondTheHeapAreAllHeld(int oidCount) {
     LongStream.rangeClosed(1, 20).forEach(id -> reserveObjects(id, oidCount));
 
-    assertThat(LongStream.rangeClosed(1, 20).filter(this::isHeld)).hasSize(expectedHeldCount);
-    assertThat(client.commit(createObject(getFirstOid(19), 1))).isPositive();
-    commitWithReservation(20);
-  }
-
-  @Test
-  void mediumReservationsAreCompactedInsteadOfExpiring() {
-    LongStream.rangeClosed(1, 20).forEach(id -> reserveObjects(id, 600));
-
-    assertThat(LongStream.rangeClosed(1, 20).filter(this::isHeld)).hasSize(20);
-    assertThat(isDelayed(createObject(getFirstOid(20) + 599, 1))).isTrue();
-    assertThat(isDelayed(createObject(getFirstOid(20) + 600, 1))).isFalse();
-    commitWithReservation(20);
+    assertThat(LongStream.rangeClosed(1, 20)).allMatch(this::isHeld);
+    assertThat(isDelayed(createObject(getFirstOid(20) + oidCount - 1, 1))).isTrue();
+    assertThat(isDelayed(createObject(getFirstOid(20) + oidCount, 1))).isFalse();
+    LongStream.rangeClosed(1, 20).forEach(this::commitWithReservation);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {350, 1_000})
-  void compactedReservationLocksOnlyWithinItsKeyBounds(int keyCount) {
+  void packedReservationLocksOnlyItsKeys(int keyCount) {
     createMaps(3);
     reserveObjects(2, LARGE_OID_COUNT);
     reserveMaps(createPuts(1, 0, keyCount), createPutAndCheck(2, toKey(10), toKey(20)));
@@ -83,14 +81,14 @@ class ReservationMemoryTest {
     assertThat(isDelayed(createKeyCheck(1, keyCount - 1))).isTrue();
     assertThat(isDelayed(createKeyCheck(1, keyCount))).isFalse();
     assertThat(IntStream.range(0, 30).filter(key -> isDelayed(createPuts(2, key, key + 1))))
-        .containsExactlyElementsOf(IntStream.rangeClosed(10, 20).boxed().toList());
+        .containsExactly(10, 20);
     assertThat(isDelayed(createWrite(2, 4096, map -> map.reset(MapWrite.Action.CLEAR)))).isTrue();
     assertThat(isDelayed(createPuts(3, 0, 1))).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {350, 1_000})
-  void compactedReservationDelaysOnlyTheWritersOfACheckedKey(int keyCount) {
+  void packedReservationDelaysOnlyTheWritersOfACheckedKey(int keyCount) {
     createMaps(2);
     reserveObjects(2, LARGE_OID_COUNT);
     reserveMaps(createPuts(1, 0, keyCount), createKeyCheck(2));
@@ -100,7 +98,7 @@ class ReservationMemoryTest {
   }
 
   @Test
-  void compactedReservationsOfDisjointRangesAreHeldTogether() {
+  void packedReservationsOfDisjointRangesAreHeldTogether() {
     createMaps(2);
     reserveObjects(2, LARGE_OID_COUNT);
     for (int id = 3; id <= 5; id++) {
@@ -127,7 +125,7 @@ class ReservationMemoryTest {
   }
 
   @Test
-  void voteReleaseAndExpiryFreeTheBudget() {
+  void reservationsFollowEachOtherAfterAVoteAReleaseAndAnExpiry() {
     reserveObjects(1, LARGE_OID_COUNT);
     commitWithReservation(1);
     reserveObjects(2, LARGE_OID_COUNT);
@@ -143,7 +141,7 @@ class ReservationMemoryTest {
   }
 
   @Test
-  void waitingReservationIsChargedOnlyAtItsGrant() {
+  void waitingReservationIsGrantedAfterItsPredecessorsVote() {
     reserveObjects(1, LARGE_OID_COUNT);
     long requestId = client.submit(new Reserve(2, listOids(1, LARGE_OID_COUNT)));
     assertThat(client.getReply(requestId)).isNull();
@@ -155,14 +153,13 @@ class ReservationMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 156, message = "reservation that found the budget full")
-  void reservationGetsTheBudgetWhenItsHolderCommits() {
+  void largeReservationIsHeldBesideAnother() {
     reserveObjects(1, LARGE_OID_COUNT);
     client.submit(new Reserve(2, listOids(2, LARGE_OID_COUNT)));
     server.scheduler.runFor(Duration.ofMillis(1));
     commitWithReservation(1);
 
-    assertThat(isHeld(2)).as("reservation that found the budget full").isTrue();
+    assertThat(isHeld(2)).isTrue();
   }
 
   @Test
@@ -190,13 +187,13 @@ class ReservationMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "100, false", "40000, true"})
-  void largeReservationDelaysChecksOfItsKeys(int keyCount, boolean delaysEveryCheck) {
+  @ValueSource(ints = {1, 100, 40_000})
+  void largeReservationDelaysChecksOfItsKeys(int keyCount) {
     createMaps(3);
     reserveMaps(createPuts(1, 0, keyCount), createPuts(2, 0, 5_000));
 
     assertThat(isDelayed(createKeyCheck(1))).isTrue();
-    assertThat(isDelayed(createKeyCheck(1, keyCount))).isEqualTo(delaysEveryCheck);
+    assertThat(isDelayed(createKeyCheck(1, keyCount))).isFalse();
     assertThat(isDelayed(createPuts(1, keyCount, keyCount + 1))).isFalse();
     assertThat(isDelayed(createKeyCheck(3))).isFalse();
   }
@@ -236,7 +233,7 @@ class ReservationMemoryTest {
   }
 
   @Test
-  void mapsWhoseRangesDoNotFitAreReservedWhole() {
+  void rangesOfManyMapsAreReservedExactly() {
     createMaps(2_001);
     reserveMaps(
         LongStream.rangeClosed(1, 2_000)
@@ -245,16 +242,18 @@ class ReservationMemoryTest {
 
     assertThat(isDelayed(createPuts(1, 1, 2))).isFalse();
     assertThat(isDelayed(createPuts(2_000, 0, 1))).isTrue();
+    assertThat(isDelayed(createPuts(2_000, 1, 2))).isFalse();
     assertThat(isDelayed(createPuts(2_001, 0, 1))).isFalse();
     assertThat(isDelayed(createKeyCheck(2_000))).isFalse();
   }
 
   @Test
-  void mapWhoseKeysDoNotFitIsReservedWhole() {
+  void manyKeysOfOneMapAreReservedExactly() {
     createMaps(2);
     reserveMaps(createPuts(1, 0, 78_000));
 
-    assertThat(isDelayed(createPuts(1, 78_000, 78_001))).isTrue();
+    assertThat(isDelayed(createPuts(1, 77_999, 78_000))).isTrue();
+    assertThat(isDelayed(createPuts(1, 78_000, 78_001))).isFalse();
     assertThat(isDelayed(createPuts(2, 0, 1))).isFalse();
   }
 
@@ -283,171 +282,120 @@ class ReservationMemoryTest {
   }
 
   @Test
-  void voteWhoseReservationHasExpiredMustFitTheBudgetForCommits() {
+  void voteWhoseReservationHasExpiredIsSavedBesideAGrantedLargeVote() {
     reserveObjects(1, 1);
     server.scheduler.runFor(Duration.ofSeconds(1));
-    client.call(client.createVote(false, 0, NO_OIDS, createObject(2, 2 * MIB)));
+    Vote granted = grantVote(createObject(2, 2 * MIB));
 
-    assertThat(
-            client.call(client.createVote(true, 1, NO_OIDS, createObject(getFirstOid(1), 2 * MIB))))
-        .isInstanceOfSatisfying(
-            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reservedUploadGetsTheMemoryOfALargeVoteThatWaitsForIt(boolean voteArrivesFirst) {
-    reserveObjects(1, 1);
-    client.call(Reserve.createUpload(2, 2 * MIB, false));
-    long queuedRequestId = client.submit(Reserve.createUpload(3, 2 * MIB, false));
-    Vote vote = client.createCommit(createObject(getFirstOid(1), 2 * MIB));
-    Reserve reservedUpload = Reserve.createUpload(4, 2 * MIB, true);
-
-    long firstRequestId = client.submit(voteArrivesFirst ? vote : reservedUpload);
-    long secondRequestId = client.submit(voteArrivesFirst ? reservedUpload : vote);
-
-    assertThat(isHeld(4)).isFalse();
-    assertThat(client.getReply(voteArrivesFirst ? firstRequestId : secondRequestId))
-        .isInstanceOfSatisfying(
-            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-    client.call(Reserve.createRelease(2));
-    assertThat(isHeld(4)).isTrue();
-    assertThat(client.getReply(queuedRequestId)).isNull();
-    client.call(Reserve.createRelease(4));
-    assertThat(client.getReply(queuedRequestId)).isInstanceOf(Reserved.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reservedVoteThatWaitsForLocksYieldsItsUploadPermit(boolean reservationIsHeld) {
-    long voteRequestId = submitBlockedReservedVote(reservationIsHeld);
-    long permitRequestId = client.submit(Reserve.createUpload(4, 2 * MIB, true));
-    renewReservationsFor(Duration.ofMillis(900), 2, 3);
-    assertThat(client.getReply(voteRequestId)).isNull();
-
-    renewReservationsFor(Duration.ofMillis(200), 2, 3);
-
-    assertThat(client.getReply(voteRequestId))
-        .isInstanceOfSatisfying(
-            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-    client.call(Reserve.createRelease(3));
-    assertThat(client.getReply(permitRequestId)).isInstanceOf(Reserved.class);
-    assertThat(isHeld(2)).isTrue();
+    assertThat(client.call(createReservedVote(1))).isInstanceOf(Saved.class);
+    assertThat(client.call(new Finish(granted.commitId(), 0))).isInstanceOf(Saved.class);
   }
 
   @Test
-  void reservedVoteKeepsAnUploadPermitThatNoOtherUploadNeeds() {
-    long voteRequestId = submitBlockedReservedVote(true);
-    client.call(Reserve.createUpload(4, MIB / 2, true));
-    assertThat(client.call(Reserve.createUpload(5, MIB / 2, true))).isNull();
-    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 4);
+  void reservedVoteIsSavedBeforeTheLargeVotesThatWaitForIt() {
+    reserveObjects(1, 1);
+    long[] waiterIds =
+        LongStream.range(0, 10)
+            .map(_ -> client.submit(client.createCommit(createObject(getFirstOid(1), 2 * MIB))))
+            .toArray();
+    assertThat(server.core.getCounters().admission.poolBytes).hasValue(0);
 
-    client.call(Reserve.createRelease(2));
+    assertThat(client.call(createReservedVote(1))).isInstanceOf(Saved.class);
 
-    assertThat(client.getReply(voteRequestId)).isInstanceOf(Saved.class);
+    assertThat(LongStream.of(waiterIds)).allMatch(id -> client.getReply(id) instanceof Conflict);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void reservedVoteKeepsItsUploadPermitBehindAGrantedVote(boolean locksRange) {
+  void holderOfALockIsSavedWhileALargeReservedVoteWaitsForIt(boolean reservationIsHeld) {
+    if (reservationIsHeld) {
+      reserveObjects(1, 1);
+    }
+    reserveObjects(2, 2);
+    long waiterId = client.submit(createReservedVote(1, createObject(getFirstOid(2) + 1, 1)));
+
+    assertThat(client.call(createReservedVote(2))).isInstanceOf(Saved.class);
+    assertThat(client.getReply(waiterId)).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void reservedVoteKeepsItsLocksBehindAReservationWhileAnUnrelatedLargeVoteIsSaved() {
+    reserveObjects(1, 1);
+    reserveObjects(2, 1);
+    long waiterId = client.submit(createReservedVote(1, createObject(getFirstOid(2), 1)));
+    reserveObjects(5, 1);
+    assertThat(client.call(createReservedVote(5))).isInstanceOf(Saved.class);
+    renewReservationsFor(Duration.ofMillis(1_500), 2);
+    assertThat(isDelayed(createObject(getFirstOid(1), 1))).isTrue();
+
+    client.call(Reserve.createRelease(2));
+
+    assertThat(client.getReply(waiterId)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedVoteBehindAGrantedVoteDelaysNoUnrelatedLargeVote(boolean locksRange) {
     createMaps(1);
     Write objectWrite = createObject(getFirstOid(2), 1);
     Write rangeCheck =
         createWrite(1, 4096, map -> map.checkCurrent(new KeyInterval(toKey(0), null)));
     Vote blocker = grantVote(locksRange ? rangeCheck : objectWrite);
     reserveObjects(1, 1);
-    long voteRequestId =
-        client.submit(prepareReservedVote(locksRange ? createPuts(1, 0, 1) : objectWrite));
-    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
-    renewReservationsFor(Duration.ofMillis(1_500), 3);
+    long waiterId =
+        client.submit(createReservedVote(1, locksRange ? createPuts(1, 0, 1) : objectWrite));
+    reserveObjects(5, 1);
+    assertThat(client.call(createReservedVote(5))).isInstanceOf(Saved.class);
+    server.scheduler.runFor(Duration.ofMillis(1_500));
 
     client.call(new Abort(blocker.commitId()));
 
-    assertThat(client.getReply(voteRequestId)).isInstanceOf(Saved.class);
+    assertThat(client.getReply(waiterId)).isInstanceOf(Saved.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void reservedVoteBehindAWaitingVoteYieldsOnlyToAReservation(boolean holderIsReservation) {
-    Write heldWrite = createObject(getFirstOid(2), 1);
-    Write sharedWrite = createObject(getFirstOid(6), 1);
+  @Test
+  void chainOfLargeReservedVotesBehindAReservationIsSaved() {
     reserveObjects(5, 1);
     reserveObjects(1, 1);
-    if (holderIsReservation) {
-      reserveObjects(2, 1);
-    } else {
-      grantVote(heldWrite);
-    }
-    assertThat(client.call(client.createVote(true, 5, NO_OIDS, heldWrite, sharedWrite))).isNull();
-    long voteRequestId = client.submit(prepareReservedVote(sharedWrite));
-    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
+    reserveObjects(2, 2);
+    long[] checkedOids = {getFirstOid(1) + 1};
+    Write[] writes = {createObject(getFirstOid(2) + 1, 1), createObject(getFirstOid(5), 2 * MIB)};
+    long firstId = client.submit(client.createVote(true, 5, checkedOids, writes));
+    long secondId = client.submit(createReservedVote(1, createObject(checkedOids[0], 1)));
+    renewReservationsFor(Duration.ofMillis(1_500), 2);
 
-    renewReservationsFor(
-        Duration.ofMillis(1_500), holderIsReservation ? new long[] {2, 3} : new long[] {3});
+    assertThat(client.call(createReservedVote(2))).isInstanceOf(Saved.class);
 
-    if (holderIsReservation) {
-      assertOverloaded(voteRequestId);
-    } else {
-      assertThat(client.getReply(voteRequestId)).isNull();
-    }
+    assertThat(client.getReply(firstId)).isInstanceOf(Saved.class);
+    assertThat(client.getReply(secondId)).isInstanceOf(Saved.class);
   }
 
   @Test
-  void reservedVoteYieldsToAReservationAfterAGrantedVoteEnds() {
-    Write grantedWrite = createObject(getFirstOid(2) - 1, 1);
-    Vote blocker = grantVote(grantedWrite);
-    reserveObjects(1, 1);
-    reserveObjects(2, 1);
-    Vote vote = prepareReservedVote(grantedWrite, createObject(getFirstOid(2), 1));
-    long voteRequestId = client.submit(vote);
-    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
-    renewReservationsFor(Duration.ofMillis(1_500), 2, 3);
-    assertThat(client.getReply(voteRequestId)).isNull();
-
-    client.call(new Abort(blocker.commitId()));
-    client.call(new RenewVote(vote.commitId()));
-    renewReservationsFor(Duration.ofMillis(600), 2, 3);
-
-    assertOverloaded(voteRequestId);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 220, message = "vote behind a reservation that needs no upload permit")
-  void reservedVoteKeepsItsUploadPermitBehindASmallReservedCommit() {
-    long voteRequestId = submitBlockedReservedVote(true);
-    reserveObjects(5, 1);
-    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isNull();
-    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 5);
-
-    client.call(Reserve.createRelease(2));
-
-    assertThat(client.getReply(voteRequestId))
-        .as("vote behind a reservation that needs no upload permit")
-        .isInstanceOf(Saved.class);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 221, message = "vote of the reservation's holder")
   void reservedVoteIsAdmittedBesideAWaitingVoteOfManyMaps() {
-    int poolBytes = MIB / 2;
     createMaps(500);
     List<Write> writes = new ArrayList<>();
     LongStream.rangeClosed(1, 500).forEach(rootOid -> writes.add(createPuts(rootOid, 0, 1)));
-    int objectBytes = poolBytes - (int) VoteCost.computeLimitedBytes(writes, 0) - 4096;
-    writes.add(createObject(getFirstOid(2), objectBytes));
-    long uploadBytes = VoteCost.computeLimitedBytes(writes, 0);
-    assertThat((long) poolBytes).isStrictlyBetween(uploadBytes, VoteCost.computeBytes(writes, 0));
+    writes.add(createObject(getFirstOid(2), 430_000));
     reserveObjects(2, 1);
-    client.call(Reserve.createUpload(3, uploadBytes, true));
-    assertThat(client.call(client.createVote(true, 1, NO_OIDS, writes.toArray(Write[]::new))))
-        .isNull();
-    assertThat(client.call(Reserve.createUpload(4, 2 * MIB, true))).isInstanceOf(Reserved.class);
-    renewReservationsFor(Duration.ofMillis(1_500), 2, 3, 4);
+    long waiterId =
+        client.submit(client.createVote(true, 1, NO_OIDS, writes.toArray(Write[]::new)));
+    renewReservationsFor(Duration.ofMillis(1_500), 2);
+    assertThat(client.getReply(waiterId)).isNull();
 
-    assertThat(
-            client.call(client.createVote(true, 2, NO_OIDS, createObject(getFirstOid(2), 2 * MIB))))
-        .as("vote of the reservation's holder")
-        .isInstanceOf(Saved.class);
+    assertThat(client.call(createReservedVote(2))).isInstanceOf(Saved.class);
+    assertThat(client.getReply(waiterId)).isInstanceOf(Conflict.class);
+  }
+
+  @Test
+  void reservationThatIsConsumedWhileItWaitsKeepsItsPositionForItsVote() {
+    Vote blocker = grantVote(createObject(getFirstOid(1), 1));
+    long reserveId = client.submit(new Reserve(1, listOids(1, LARGE_OID_COUNT)));
+    long voteId = client.submit(createReservedVote(1));
+    assertThat(client.getReply(reserveId)).isInstanceOf(Refused.class);
+
+    client.call(new Abort(blocker.commitId()));
+
+    assertThat(client.getReply(voteId)).isInstanceOf(Saved.class);
   }
 
   private Vote grantVote(Write write) {
@@ -456,28 +404,12 @@ class ReservationMemoryTest {
     return vote;
   }
 
-  private void assertOverloaded(long requestId) {
-    assertThat(client.getReply(requestId))
-        .isInstanceOfSatisfying(
-            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
-  }
-
-  /** The vote names reservation 1, holds upload permit 3, and waits for reservation 2. */
-  private long submitBlockedReservedVote(boolean reservationIsHeld) {
-    if (reservationIsHeld) {
-      reserveObjects(1, 1);
-    }
-    reserveObjects(2, 1);
-    return client.submit(prepareReservedVote(createObject(getFirstOid(2), 1)));
-  }
-
-  /** The vote names reservation 1 and holds upload permit 3. */
-  private Vote prepareReservedVote(Write... unreservedWrites) {
-    client.call(Reserve.createUpload(3, 2 * MIB, true));
+  /** The vote takes most of the pool, and writes the first object of its reservation. */
+  private Vote createReservedVote(long reservationId, Write... unreservedWrites) {
     List<Write> writes = new ArrayList<>(List.of(unreservedWrites));
-    writes.add(createObject(getFirstOid(1), 2 * MIB));
+    writes.add(createObject(getFirstOid(reservationId), 2 * MIB));
     writes.sort(Comparator.comparingLong(Write::oid));
-    return client.createVote(true, 1, NO_OIDS, writes.toArray(Write[]::new));
+    return client.createVote(true, reservationId, NO_OIDS, writes.toArray(Write[]::new));
   }
 
   private void renewReservationsFor(Duration duration, long... reservationIds) {

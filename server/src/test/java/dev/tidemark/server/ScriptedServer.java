@@ -1,7 +1,11 @@
 package dev.tidemark.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
@@ -17,12 +21,15 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.stream.OutgoingTransfer;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
@@ -33,6 +40,7 @@ import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.tls.Role;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -48,6 +56,7 @@ import java.util.function.BooleanSupplier;
 
 /** A real {@link ServerCore} on one thread, whose log commits only while the test allows it. */
 final class ScriptedServer {
+  private static final int MAX_FRAME_BYTES = 64 << 10;
   private static final Member SELF = new Member(0, "client", "peer", true);
 
   final ManualScheduler scheduler = new ManualScheduler();
@@ -59,10 +68,12 @@ final class ScriptedServer {
   long freeBytes = 1L << 40;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
   private final ObjectStore objects;
+  private final long heapBytes;
   private final Queue<byte[]> uncommittedEntries = new ArrayDeque<>();
   private long term;
   private long lastIndex;
   private long commitCount;
+  private long clientCount;
   private boolean committing = true;
 
   /** While it is not null, it receives the reads of the change log instead of the scheduler. */
@@ -94,6 +105,7 @@ final class ScriptedServer {
       List<Member> members,
       ObjectStore objects) {
     this.objects = objects;
+    this.heapBytes = heapBytes;
     store = new NodeCachingStore(objects);
     this.members = members;
     this.term = term;
@@ -106,6 +118,7 @@ final class ScriptedServer {
             new Log(),
             checkpoints::add,
             () -> new DiskSpace(freeBytes, 1L << 41),
+            new Spool.Directory(new MemoryDisk(0), Path.of("/")),
             null,
             scheduler,
             scheduler,
@@ -191,7 +204,9 @@ final class ScriptedServer {
   void commitUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       runDueTasks();
-      core.apply(new LogPosition(term, ++lastIndex), uncommittedEntries.remove());
+      if (!condition.getAsBoolean()) {
+        core.apply(new LogPosition(term, ++lastIndex), uncommittedEntries.remove());
+      }
     }
   }
 
@@ -199,6 +214,24 @@ final class ScriptedServer {
   void startNextTerm() {
     core.onLeaderChanged(++term, SELF);
     runDueTasks();
+  }
+
+  /** Lets all requests end, and checks that they stayed within their shares and left nothing. */
+  void checkCommitMemory() {
+    setCommitting(true);
+    scheduler.runFor(Duration.ofSeconds(30));
+    assertThat(core.getCounters().admission.peakPoolBytes)
+        .hasValueLessThanOrEqualTo(HeapShare.COMMITS.getBytes(heapBytes));
+    assertThat(core.getSpool().getPeakHeapBytes())
+        .isLessThanOrEqualTo(HeapShare.SPOOL.getBytes(heapBytes));
+    assertThat(
+            List.of(
+                core.getCounters().admission.poolBytes.get(),
+                core.getCounters().admission.queuedCount.get(),
+                core.getSpool().getHeapBytes(),
+                core.getSpool().getFileBytes()))
+        .as("pool, queues, spool in the heap, spool in files")
+        .containsOnly(0L);
   }
 
   int getUncommittedEntryCount() {
@@ -232,6 +265,7 @@ final class ScriptedServer {
     private final Map<Long, Message> replies = new HashMap<>();
     private final ConnectionHandler handler = core.accept(this);
     private final Role role;
+    private final long clientId = ++clientCount;
     private long lastRequestId;
     private final WindowPool.Account account = windowPool.openAccount(this::close);
 
@@ -255,14 +289,22 @@ final class ScriptedServer {
     }
 
     long submit(Message request) {
-      deliver(request);
+      long requestId = deliver(request);
       runDueTasks();
-      return lastRequestId;
+      return requestId;
     }
 
-    void deliver(Message request) {
-      handler.onMessage(++lastRequestId, request);
+    long deliver(Message request) {
+      byte[] encoded = MessageCodec.encode(request);
+      if (encoded.length > MAX_FRAME_BYTES && request instanceof Message.PrimaryRequest) {
+        TransferSink sink = handler.openSink(++lastRequestId, request.getClass(), encoded.length);
+        sink.writeChunk(encoded, () -> {});
+        sink.complete();
+      } else {
+        handler.onMessage(++lastRequestId, request);
+      }
       handler.onReadComplete();
+      return lastRequestId;
     }
 
     Message call(Message request) {
@@ -290,7 +332,7 @@ final class ScriptedServer {
         long[] addedReferences,
         List<Write> writes) {
       return new Vote(
-          new CommitId(watermark, 1, ++commitCount),
+          new CommitId(watermark, clientId, ++commitCount),
           watermark,
           writes,
           checkedOids,

@@ -33,7 +33,6 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -370,46 +369,6 @@ class ServerCoreTest {
     assertThat(((Saved) second.getReply(small)).tid()).isLessThan(tid);
     Loaded loaded = (Loaded) first.call(new Load(tid, new long[] {1}));
     assertThat(loaded.versions().getFirst().envelope()).isEqualTo(envelope);
-  }
-
-  @Test
-  void fullQueueRefusesLargeVotesOnlyAndRecovers() {
-    byte[] envelope = Envelope.encode(new byte[50 << 20], new long[0]);
-    server.setCommitting(false);
-    for (long oid = 1; oid <= 3; oid++) {
-      first.submit(first.createCommit(new Write(oid, Write.CREATE, envelope)));
-    }
-    Write large = new Write(4, Write.CREATE, envelope);
-    assertRefused(second.call(second.createCommit(large)), ErrorCode.OVERLOADED);
-    long small = second.submit(second.createCommit(write(9, 0)));
-    server.setCommitting(true);
-    assertThat(second.getReply(small)).isInstanceOf(Saved.class);
-    assertThat(second.call(second.createCommit(large))).isInstanceOf(Saved.class);
-  }
-
-  @Test
-  void fullQueueOfSmallVotesRefusesMoreAndRecovers() {
-    byte[] envelope = Envelope.encode(new byte[3 << 19], new long[0]);
-    server.setCommitting(false);
-    for (long oid = 10; oid < 100; oid++) {
-      first.submit(first.createCommit(new Write(oid, Write.CREATE, envelope)));
-    }
-    assertRefused(second.call(second.createCommit(write(9, 0))), ErrorCode.OVERLOADED);
-    server.setCommitting(true);
-    assertThat(second.call(second.createCommit(write(9, 0)))).isInstanceOf(Saved.class);
-  }
-
-  @Test
-  void commitAboveTheQueueLimitLeavesRoomForSmallOnesOnly() {
-    byte[] envelope = Envelope.encode(new byte[44 << 20], new long[0]);
-    Write[] writes = new Write[3];
-    Arrays.setAll(writes, index -> new Write(index + 1, Write.CREATE, envelope));
-    second.call(new Reserve(7, new long[] {1}));
-    long waiting = first.submit(first.createCommit(writes));
-
-    assertRefused(second.call(second.createCommit(writes)), ErrorCode.OVERLOADED);
-    assertThat(second.call(second.createCommit(write(9, 0)))).isInstanceOf(Saved.class);
-    assertThat(first.getReply(waiting)).isNull();
   }
 
   @Test

@@ -70,7 +70,7 @@ class CommitShapesTest {
   @Test
   void smallObjects() {
     byte[] data = new byte[random.nextInt(16)];
-    commitAtLimit(400_000, (transaction, _) -> transaction.create(data));
+    commitAtLimit(700_000, (transaction, _) -> transaction.create(data));
   }
 
   @Test
@@ -95,7 +95,7 @@ class CommitShapesTest {
     MapHandle map = createMap(maxNodeBytes);
     int keyBytes = maxNodeBytes == 256 ? random.nextInt(4, 33) : 4;
     commitAtLimit(
-        14 * MIB / (keyBytes + 7),
+        28 * MIB / (keyBytes + 7),
         (transaction, index) ->
             transaction
                 .openMap(map, NodeCache.NONE)
@@ -108,7 +108,7 @@ class CommitShapesTest {
     // A bulk of puts fills leaves to three quarters.
     int entriesPerLeaf = 3 * random.nextInt(1, Math.min(maxNodeBytes / 128, 16) + 1);
     int entryBytes = maxNodeBytes * 3 / 4 / entriesPerLeaf;
-    int leafCount = (maxNodeBytes == 256 ? 170 : 100) * MIB / (maxNodeBytes + 6 * entryBytes + 384);
+    int leafCount = (maxNodeBytes == 256 ? 170 : 140) * MIB / (maxNodeBytes + 6 * entryBytes + 384);
     MapHandle map = createMap(maxNodeBytes);
     commitInBatches(
         leafCount * entriesPerLeaf,

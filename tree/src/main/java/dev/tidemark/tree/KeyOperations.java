@@ -234,23 +234,6 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return index < getCount() && interval.contains(getKey(index));
   }
 
-  /** Returns whether both write one key, other than by two additions. It walks the shorter list. */
-  public boolean conflictsWith(KeyOperations other) {
-    if (other.getCount() > getCount()) {
-      return other.conflictsWith(this);
-    }
-    for (int otherIndex = 0; otherIndex < other.getCount(); otherIndex++) {
-      byte[] key = other.getKey(otherIndex);
-      int index = countBelow(key);
-      if (index < getCount()
-          && Arrays.equals(getKey(index), key)
-          && (getKind(index) != Kind.ADD || other.getKind(otherIndex) != Kind.ADD)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private int countBelow(byte[] lowKey) {
     int low = 0;
     int high = getCount();

@@ -2,6 +2,7 @@ package dev.tidemark.base.io;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 
 /** An open file of a {@link Disk}. Thread-safe. */
@@ -23,6 +24,16 @@ public interface DiskFile extends Closeable {
    * what the device has.
    */
   void syncFile() throws IOException;
+
+  /**
+   * Returns the whole content, which must no longer change. It stays readable until {@code arena}
+   * is closed, also after the file is. A real file is mapped instead of copied.
+   */
+  default ByteBuffer mapFile(Arena arena) throws IOException {
+    ByteBuffer content = arena.allocate(getSizeBytes()).asByteBuffer();
+    readFully(content, 0);
+    return content.flip().asReadOnlyBuffer();
+  }
 
   /** Locks the file until it is closed. Returns false if another process holds the lock. */
   boolean tryLock() throws IOException;

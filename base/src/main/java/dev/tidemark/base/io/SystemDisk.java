@@ -1,6 +1,7 @@
 package dev.tidemark.base.io;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -236,6 +237,11 @@ final class SystemDisk implements Disk {
     @Override
     public void syncFile() throws IOException {
       channel.force(true);
+    }
+
+    @Override
+    public ByteBuffer mapFile(Arena arena) throws IOException {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
     }
 
     @Override

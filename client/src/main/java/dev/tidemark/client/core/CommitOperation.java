@@ -43,7 +43,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   private record Attempt(Link link, long requestId, PendingFills.Fill[] fills) {}
 
   private final CommitRequest request;
-  private final UploadPermit uploadPermit;
   private final boolean twoPhase;
   private final Repetition repetition;
   private final long lastVoteNanos;
@@ -68,7 +67,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
       Session session, CommitRequest request, @Nullable CommitId votedId, Repetition repetition) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
-    this.uploadPermit = new UploadPermit(this, request);
     this.votedId = votedId;
     this.twoPhase = votedId != null;
     this.voteNeeded = votedId == null;
@@ -84,9 +82,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
     ConflictException conflict = voteNeeded ? request.findKnownConflict(session) : null;
     if (conflict != null) {
       failWithConflict(conflict);
-      return;
-    }
-    if (voteNeeded && !uploadPermit.tryAcquire()) {
       return;
     }
     CommitId commitId = votedId == null ? request.createCommitId(this) : votedId;
@@ -150,7 +145,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   @Override
   public void onLinkLost() {
     if (attempt != null) {
-      uploadPermit.recordLostLink();
       queryOutcome();
     }
   }
@@ -168,7 +162,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   @Override
   void onSessionRestarted(RuntimeException cause) {
-    uploadPermit.release();
     if (savedTid == 0 && unresolvedId != null) {
       startOutcomeQuery();
     } else {
@@ -178,7 +171,7 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
 
   @Override
   void onDeadline() {
-    if (savedTid != 0 || uploadPermit.failIfWaiting()) {
+    if (savedTid != 0) {
       return;
     }
     if (attempt != null) {
@@ -287,7 +280,6 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   private void endAttempt() {
     Attempt ended = Objects.requireNonNull(attempt);
     attempt = null;
-    uploadPermit.release();
     for (PendingFills.Fill fill : ended.fills()) {
       ended.link().fills.unregister(fill);
     }

@@ -6,7 +6,6 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.VoteCost;
 import dev.tidemark.protocol.Write;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -71,19 +70,6 @@ record CommitRequest(
   /** Returns whether the primary would have nothing to validate. */
   boolean isEmpty() {
     return compressedWrites.isEmpty() && checkedOids.length == 0;
-  }
-
-  long computeCostBytes() {
-    return VoteCost.computeBytes(
-        compressedWrites, (long) checkedOids.length + addedReferences.length);
-  }
-
-  /** Returns the size under which an upload is announced, and refused if it can never fit. */
-  long computeUploadBytes() {
-    return Math.max(
-        Math.min(computeCostBytes(), VoteCost.MIN_ANNOUNCED_BYTES),
-        VoteCost.computeLimitedBytes(
-            compressedWrites, (long) checkedOids.length + addedReferences.length));
   }
 
   private boolean isLarge() {

@@ -30,9 +30,9 @@ public final class HeldReservation {
   private boolean ended;
 
   /** {@code requestFactory} gets the reservation's ID. */
-  HeldReservation(Session session, LongFunction<Reserve> requestFactory, boolean ofLocks) {
+  HeldReservation(Session session, LongFunction<Reserve> requestFactory, boolean batch) {
     this.session = session;
-    this.acquisition = new Acquisition(requestFactory, ofLocks);
+    this.acquisition = new Acquisition(requestFactory, batch);
   }
 
   /** Completes once the reservation is held and the watermark has reached its grant. */
@@ -54,7 +54,7 @@ public final class HeldReservation {
     return acquisition;
   }
 
-  void endOnScheduler(boolean consumed) {
+  private void endOnScheduler(boolean consumed) {
     if (!ended && !consumed) {
       sendRelease();
     }
@@ -89,14 +89,14 @@ public final class HeldReservation {
 
   private final class Acquisition extends Operation<Reserved> implements Link.ReplyHandler {
     private final LongFunction<Reserve> requestFactory;
-    private final boolean ofLocks;
+    private final boolean batch;
     private @Nullable Link link;
 
-    Acquisition(LongFunction<Reserve> requestFactory, boolean ofLocks) {
+    Acquisition(LongFunction<Reserve> requestFactory, boolean batch) {
       super(
           HeldReservation.this.session, HeldReservation.this.session.options.unavailableTimeout());
       this.requestFactory = requestFactory;
-      this.ofLocks = ofLocks;
+      this.batch = batch;
     }
 
     @Override
@@ -104,14 +104,17 @@ public final class HeldReservation {
       link = servingLink;
       id = id != 0 ? id : session.random.nextLong(1, Long.MAX_VALUE);
       long requestId = servingLink.sendRequest(requestFactory.apply(id), this);
-      if (ofLocks) {
-        servingLink.lockWaits.addRequest(requestId, new RenewReservation(id), result);
-      }
+      servingLink.lockWaits.addRequest(requestId, new RenewReservation(id), result);
     }
 
     @Override
     boolean queuesForLocks() {
-      return ofLocks;
+      return true;
+    }
+
+    @Override
+    boolean isBatch() {
+      return batch;
     }
 
     @Override

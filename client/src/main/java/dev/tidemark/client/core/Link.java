@@ -107,9 +107,10 @@ final class Link {
     return connection.getSentBytes();
   }
 
-  /** Discards any later reply to the request. */
+  /** Discards any later reply to the request, and stops its upload. */
   void forgetRequest(long requestId) {
     requests.remove(requestId);
+    var _ = connection.cancelTransfer(requestId);
   }
 
   void deliverReply(long requestId, Message reply) {

@@ -34,6 +34,7 @@ public final class ReservationPlan {
   private @Nullable Session session;
   private long keyCount;
   private long snapshotTid;
+  private boolean batch;
 
   /** Adds an attempt that conflicted on {@code conflictOids}. It may have ended before its vote. */
   public void addAttempt(WritableSnapshot attempt, long[] conflictOids) {
@@ -43,6 +44,7 @@ public final class ReservationPlan {
     }
     session = attempt.session;
     snapshotTid = request.point().tid();
+    batch = request.batch();
     if (request.reservationId() != 0) {
       conflictedOids.addAll(new LongOpenHashSet(conflictOids));
     }
@@ -89,10 +91,14 @@ public final class ReservationPlan {
     long[] checked = checkedOids.toLongArray();
     long[] deleted = deletedOids.toLongArray();
     List<Write> maps = mapWrites;
+    boolean isBatch = batch;
     Session owner = Objects.requireNonNull(session);
     HeldReservation reservation =
         new HeldReservation(
-            owner, id -> new Reserve(id, tid, written, checked, deleted, maps, 0, false), true);
+            owner,
+            id ->
+                new Reserve(id, tid, written, checked, deleted, maps, owner.getClientId(), isBatch),
+            isBatch);
     var _ = owner.submit(reservation.getAcquisition());
     return reservation;
   }

@@ -260,6 +260,10 @@ final class Session {
     return links.hasPongAfter(pingNanos);
   }
 
+  long getClientId() {
+    return clientId;
+  }
+
   CommitId createCommitId() {
     return new CommitId(watermark.getTid(), clientId, ++lastCommitSequence);
   }

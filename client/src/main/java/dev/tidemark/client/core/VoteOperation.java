@@ -20,7 +20,6 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   record Grant(Link link, CommitId commitId, long timeoutMillis) {}
 
   private final CommitRequest request;
-  private final UploadPermit uploadPermit;
   private @Nullable CommitId commitId;
   private @Nullable Link link;
 
@@ -28,13 +27,12 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   VoteOperation(Session session, CommitRequest request, @Nullable CommitId commitId) {
     super(session, session.options.unavailableTimeout());
     this.request = request;
-    this.uploadPermit = new UploadPermit(this, request);
     this.commitId = commitId;
   }
 
   @Override
   void start(Link servingLink) {
-    if (failIfEnded(request.point().generation()) || !uploadPermit.tryAcquire()) {
+    if (failIfEnded(request.point().generation())) {
       return;
     }
     link = servingLink;
@@ -63,7 +61,6 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
       request.installVersions(session, usedLink, current);
       return false;
     }
-    uploadPermit.release();
     CommitId usedId = Objects.requireNonNull(commitId);
     switch (reply) {
       case Voted _ when result.isDone() -> usedLink.sendAndForget(new Abort(usedId));
@@ -77,15 +74,6 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
 
   @Override
   public void onLinkLost() {
-    uploadPermit.recordLostLink();
-    uploadPermit.release();
     restart();
-  }
-
-  @Override
-  void onDeadline() {
-    if (!uploadPermit.failIfWaiting()) {
-      super.onDeadline();
-    }
   }
 }

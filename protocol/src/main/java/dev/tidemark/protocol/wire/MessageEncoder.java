@@ -151,7 +151,7 @@ final class MessageEncoder {
         out.putEnum(MessageType.RESERVE).putLong(m.reservationId()).putLong(m.snapshotTid());
         out.putLongs(m.writtenOids()).putLongs(m.checkedOids()).putLongs(m.deletedOids());
         encodeWrites(m.mapWrites(), out);
-        out.putLong(m.uploadBytes()).putBoolean(m.holdsLocks());
+        out.putLong(m.clientId()).putBoolean(m.batch());
       }
       case RenewReservation m ->
           out.putEnum(MessageType.RENEW_RESERVATION).putLong(m.reservationId());

@@ -1,9 +1,13 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.commit.spool.Spool;
+import dev.tidemark.server.commit.spool.SpoolException;
 import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
@@ -14,15 +18,28 @@ public record CommitContext(
     ServerSettings settings,
     ServerEnvironment environment,
     Scheduler scheduler,
+    Executor loadExecutor,
     Executor catchUpExecutor,
+    Spool spool,
+    CommitLimits limits,
     Supplier<ReplicatedState> state,
     RecentOverwrites overwrites,
     ClusterClock clock,
     ServerCounters counters,
     ConflictStatistics conflicts) {
 
-  /** Returns the free disk space above the minimum that the settings require. */
+  /** Returns the free disk space above the required minimum and the spool's allocations. */
   public long getAvailableBytes() {
-    return Math.max(0, environment.diskSpace().get().freeBytes() - settings.minFreeBytes());
+    long freeBytes = environment.diskSpace().get().freeBytes() - spool.getUnwrittenBytes();
+    return Math.max(0, freeBytes - settings.minFreeBytes());
+  }
+
+  /** Counts a refusal by the spool. One member's full disk does not stop commits through others. */
+  Refused createSpoolRefusal(SpoolException cause) {
+    counters.overloadRefusals.increment();
+    Refused refusal = cause.toRefusal();
+    return refusal.code() == ErrorCode.DISK_FULL && environment.log().getMembers().size() > 1
+        ? new Refused(ErrorCode.UNAVAILABLE, refusal.reason(), refusal.retryAfterMillis())
+        : refusal;
   }
 }

@@ -23,6 +23,7 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.ReplicatedState;
@@ -52,7 +53,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final Scheduler scheduler;
   private final Proposer proposer;
   private final DiskBudget diskBudget;
-  private final CommitMemory memory;
+  private final AdmissionQueue admissionQueue;
+  private final ConflictIndex conflictIndex;
+  private final Reservations reservations;
   private final OidBudget oidBudget = new OidBudget();
   private final Map<Integer, Long> loggedHeapBytesByMemberId = new HashMap<>();
   private final OidIssuer oidIssuer;
@@ -62,17 +65,33 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private boolean ready;
   private long lastTickNanos;
 
-  CommitCoordinator(long term, CommitContext context, CommitMemory memory, Runnable onReady) {
-    this.memory = memory;
+  CommitCoordinator(long term, CommitContext context, Runnable onReady) {
+
     this.term = term;
     this.context = context;
     this.scheduler = context.scheduler();
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    IndexPageBudget indexPageBudget = new IndexPageBudget(context, memory);
+    IndexPageBudget indexPageBudget = new IndexPageBudget(context);
     this.oidIssuer = new OidIssuer(context, proposer, oidBudget, indexPageBudget);
-    this.votes = new Votes(context, proposer, diskBudget, oidBudget, indexPageBudget, memory);
+
+    this.admissionQueue =
+        new AdmissionQueue(
+            scheduler,
+            proposer.getProposalQueue(),
+            context.limits()::getPoolBytes,
+            context.counters().admission);
+    this.conflictIndex = new ConflictIndex(context);
+    this.reservations = new Reservations(context, admissionQueue, conflictIndex);
+    this.votes =
+        new Votes(
+            context,
+            proposer,
+            admissionQueue,
+            conflictIndex,
+            reservations,
+            new VoteResources(context, diskBudget, oidBudget, indexPageBudget));
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
@@ -93,21 +112,16 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   @Override
   public void submit(ReceivedRequest request, Consumer<PrimaryReply> reply) {
-    Refused refusal = request.prepare(context, memory);
-    if (refusal != null) {
-      reply.accept(refusal);
-      return;
-    }
-    switch (request.getMessage()) {
-      case Vote _ -> votes.vote(request.getFootprint(), reply);
+    switch (request.header()) {
+      case Vote vote -> votes.vote(vote, request, reply);
       case RenewVote renewal -> votes.renew(renewal.commitId(), reply);
       case Finish finish -> votes.finish(finish.commitId(), finish.clientMicros(), reply);
       case Abort abort -> {
         votes.abort(abort.commitId());
         reply.accept(new Done(0));
       }
-      case Reserve reserve -> votes.reserve(reserve, request.getReservedLocks(), reply);
-      case RenewReservation renewal -> votes.renewReservation(renewal.reservationId(), reply);
+      case Reserve reserve -> reservations.reserve(reserve, request, reply);
+      case RenewReservation renewal -> reservations.renew(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
       case Barrier barrier -> {
@@ -134,6 +148,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
   @Override
   public void close() {
     ready = false;
+    admissionQueue.close();
+    reservations.close(DEPOSED);
     votes.close(DEPOSED);
     proposer.close();
   }
@@ -141,11 +157,16 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void start(Runnable onReady) {
     ReplicatedState state = context.state().get();
     proposer.continueAfter(state.getLastTid());
-    votes.startAfter(state.getLastTid());
+
     oidIssuer.startAt(state.getNextOid());
+    conflictIndex.startAfter(state.getLastTid());
     List<Member> members = context.environment().log().getMembers();
-    state.getHeapBytesByMemberId().forEach((id, bytes) -> memory.recordHeap(id, bytes, members));
-    memory.recordHeap(context.environment().memberId(), context.settings().heapBytes(), members);
+    state
+        .getHeapBytesByMemberId()
+        .forEach((id, bytes) -> context.limits().recordHeap(id, bytes, members));
+    context
+        .limits()
+        .recordHeap(context.environment().memberId(), context.settings().heapBytes(), members);
 
     diskBudget.recordReport(
         context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());
@@ -195,7 +216,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   /** Logs each member's heap size at its first report in this term, and whenever it changes. */
   private void recordHeap(int memberId, long heapBytes) {
     List<Member> members = context.environment().log().getMembers();
-    memory.recordHeap(memberId, heapBytes, members);
+    context.limits().recordHeap(memberId, heapBytes, members);
     if (members.size() > 1
         && !Objects.equals(loggedHeapBytesByMemberId.put(memberId, heapBytes), heapBytes)) {
       proposer.propose(new Command.RecordHeap(memberId, heapBytes), null);

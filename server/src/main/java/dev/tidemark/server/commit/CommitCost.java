@@ -1,7 +1,7 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.VoteCost;
+import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.EntryCodec;
 import dev.tidemark.tree.MapWrite;
@@ -20,23 +20,32 @@ import org.jspecify.annotations.Nullable;
  * @param leafBytes the stored leaves that it changes or clears, which bound the duration of apply
  */
 record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
-  /**
-   * One copy is the vote or the log's, and one is apply's or the store's. Apply shares the
-   * envelopes of a staged commit with the vote, so for them the second copy covers the collector's
-   * padding.
-   */
+  /** A commit's bytes are written to the log and to the store. */
   private static final int COPY_COUNT = 2;
+
+  /** What an open request holds besides its contents. */
+  private static final int REQUEST_HEAP_BYTES = 2048;
+
+  /** The objects of a write, in the vote and in the logged commit. */
+  private static final int WRITE_HEAP_BYTES = 192;
+
+  /** An OID or TID in the request, among its locks, and in the sets of the validation. */
+  private static final int ID_HEAP_BYTES = 48;
+
+  /** The vote's envelope, which apply shares; the collector's padding; and the store's copy. */
+  private static final int HEAP_BYTES_PER_OBJECT_BYTE = 3;
+
+  /** The vote and apply each hold an envelope and its decoded operations. */
+  private static final int HEAP_BYTES_PER_MAP_BYTE = 4;
+
+  /** Checks, repairs and exports expand one object at a time, and copy it. */
+  private static final double HEAP_BYTES_PER_EXPANDED_BYTE = 3.5;
+
+  /** The objects of a map write, beyond those of any write. */
+  private static final int MAP_HEAP_BYTES = 120;
 
   /** Its offset in each copy of the operations, its key's ID, and its route to a leaf. */
   private static final int OPERATION_HEAP_BYTES = 24;
-
-  private static final int KEY_LOCK_HEAP_BYTES = 32;
-
-  /** A map's second entry among the {@link RangeLocks}. */
-  private static final int RANGE_LOCK_HEAP_BYTES = 48;
-
-  /** The footprint of a reserved map, and its entries in the tables. */
-  private static final int RESERVED_MAP_HEAP_BYTES = 656;
 
   /** The objects of a checked range, in both copies, without the bytes of its bounds. */
   private static final int CHECK_HEAP_BYTES = 136;
@@ -62,10 +71,18 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
 
   private static final int WRITE_WORK = 3;
   private static final int BYTES_PER_WORK = 1024;
+  private static final int TYPICAL_OPERATION_BYTES = 24;
 
   /** Returns the work of copying {@code sizeBytes} once. */
   static long computeCopyWork(long sizeBytes) {
     return sizeBytes / BYTES_PER_WORK;
+  }
+
+  /** Like {@link #computeWork}, for a request that is not decoded yet. */
+  static long estimateWork(RequestSize size) {
+    return COMMIT_WORK
+        + WRITE_WORK * (size.writeCount() + size.mapBytes() / TYPICAL_OPERATION_BYTES)
+        + computeCopyWork(COPY_COUNT * (size.objectBytes() + Long.BYTES * size.idCount()));
   }
 
   /** Returns the work of applying a commit of this cost. */
@@ -82,37 +99,38 @@ record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   }
 
   /** Returns the cost of a vote without the nodes of its maps. */
-  static CommitCost createFromVote(Vote vote, long voteCostBytes, List<MapFootprint> maps) {
+  static CommitCost createFromVote(Footprint footprint, long requestHeapBytes) {
+    Vote vote = footprint.vote();
     long loggedBytes =
         EntryCodec.getSize(Write.viewMutations(vote.writes()))
             + (long) Long.BYTES * vote.addedReferences().length
             + vote.metadata().length;
     return new CommitCost(
-        computeRequestHeapBytes(voteCostBytes, maps),
+        requestHeapBytes,
         COPY_COUNT * loggedBytes + (long) RECORD_HEADER_DISK_BYTES * vote.writes().size(),
         0);
   }
 
-  /** Returns the heap that a request of the given {@link VoteCost} takes, with its locks. */
-  static long computeRequestHeapBytes(long voteCostBytes, List<MapFootprint> maps) {
-    long heapBytes = COPY_COUNT * voteCostBytes;
-    for (MapFootprint map : maps) {
+  /**
+   * The one formula for the heap of a vote or reservation, without the nodes of its maps. It is a
+   * lower bound while {@code decodedMaps} is empty, which suffices to decode them.
+   */
+  static long computeHeapBytes(RequestSize size, List<MapFootprint> decodedMaps) {
+    long heapBytes =
+        REQUEST_HEAP_BYTES
+            + WRITE_HEAP_BYTES * size.writeCount()
+            + ID_HEAP_BYTES * size.idCount()
+            + HEAP_BYTES_PER_OBJECT_BYTE * size.objectBytes()
+            + MAP_HEAP_BYTES * size.mapCount()
+            + HEAP_BYTES_PER_MAP_BYTE * size.mapBytes();
+    for (MapFootprint map : decodedMaps) {
       MapWrite write = map.write();
       heapBytes +=
           (long) OPERATION_HEAP_BYTES * write.operations().getCount()
-              + (long) KEY_LOCK_HEAP_BYTES * map.getKeyLockCount()
-              + (map.hasRangeLocks() ? RANGE_LOCK_HEAP_BYTES : 0)
               + (long) CHECK_HEAP_BYTES * write.checks().size()
               + (long) READ_HEAP_BYTES * write.reads().size();
     }
-    return heapBytes;
-  }
-
-  /** The same for a reservation of {@code mapCount} maps, unless it has {@link SortedLocks}. */
-  static long computeReservationHeapBytes(
-      long voteCostBytes, int mapCount, List<MapFootprint> decodedMaps) {
-    return computeRequestHeapBytes(voteCostBytes, decodedMaps)
-        + (long) RESERVED_MAP_HEAP_BYTES * mapCount;
+    return Math.max(heapBytes, (long) (HEAP_BYTES_PER_EXPANDED_BYTE * size.maxExpandedBytes()));
   }
 
   /** Adds a generous bound on the nodes of {@code maps}. Returns null if one is cleared. */

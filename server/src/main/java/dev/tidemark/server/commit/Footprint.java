@@ -27,7 +27,6 @@ record Footprint(
     long[] deletedOids,
     List<MapFootprint> maps,
     List<Write> loggedWrites,
-    LockSet locks,
     boolean readsVerified) {
   /** {@code maps} has the decoded form of each map write of the vote. */
   static Footprint createFromVote(Vote vote, List<MapFootprint> maps, boolean readsVerified) {
@@ -49,17 +48,8 @@ record Footprint(
         deletedOids.add(write.oid());
       }
     }
-    long[] writtenOids = new long[objectWrites.size()];
-    Arrays.setAll(writtenOids, index -> objectWrites.get(index).oid());
-    long[] deleted = deletedOids.toLongArray();
-    LockSet locks =
-        LockSet.createFromOids(
-            writtenOids,
-            addImportMarker(vote.checkedOids()),
-            deleted,
-            vote.addedReferences(),
-            maps);
-    return new Footprint(vote, objectWrites, deleted, maps, loggedWrites, locks, readsVerified);
+    return new Footprint(
+        vote, objectWrites, deletedOids.toLongArray(), maps, loggedWrites, readsVerified);
   }
 
   /** Every vote shares the marker's lock, so that none that was granted finishes in an import. */
@@ -69,19 +59,25 @@ record Footprint(
     return sharedOids;
   }
 
-  /** See {@link LockSet#withNodeLocks}. */
-  Footprint withNodeLocks(CommitContext context) {
+  LockSet createLocks(CommitContext context) {
+    long[] writtenOids = new long[objectWrites.size()];
+    Arrays.setAll(writtenOids, index -> objectWrites.get(index).oid());
+    LockSet locks =
+        LockSet.createFromOids(
+            writtenOids,
+            addImportMarker(vote.checkedOids()),
+            deletedOids,
+            vote.addedReferences(),
+            maps);
     if (vote.checkedOids().length == 0) {
-      return this;
+      return locks;
     }
     // A store that is behind the snapshot cannot tell yet which objects are nodes.
     LongFunction<ObjectKind> currentKinds =
         vote.snapshotTid() > context.state().get().getLastTid()
             ? _ -> ObjectKind.NODE
             : context.environment().store()::getCurrentKind;
-    LockSet allLocks = locks.withNodeLocks(vote.checkedOids(), currentKinds);
-    return new Footprint(
-        vote, objectWrites, deletedOids, maps, loggedWrites, allLocks, readsVerified);
+    return locks.withNodeLocks(vote.checkedOids(), currentKinds);
   }
 
   boolean deletesObject(long oid) {

@@ -17,23 +17,23 @@ final class IndexPageBudget {
 
   private final CommitContext context;
   private final ObjectStore store;
-  private final CommitMemory memory;
+  private final CommitLimits limits;
 
   /** The new pages of admitted votes. A page that several of them add counts for each. */
   private long pendingPageCount;
 
-  IndexPageBudget(CommitContext context, CommitMemory memory) {
+  IndexPageBudget(CommitContext context) {
     this.context = context;
     this.store = context.environment().store();
-    this.memory = memory;
+    this.limits = context.limits();
   }
 
   /** Charges the {@code pageCount} new pages of {@code writes}, or returns their refusal. */
   @Nullable Refused acquirePages(List<Write> writes, int pageCount) {
     long totalPageCount = (long) store.getIndexPageCount() + pageCount;
-    if (totalPageCount + pendingPageCount > memory.getMaxIndexPageCount()
+    if (totalPageCount + pendingPageCount > limits.getMaxIndexPageCount()
         && store.countMissingIndexPages(writes, getNextOid() - EXEMPT_OID_COUNT) > 0) {
-      Refused refusal = memory.findIndexRefusal(totalPageCount);
+      Refused refusal = limits.findIndexRefusal(totalPageCount);
       return refusal != null
           ? refusal
           : new Refused(
@@ -49,7 +49,7 @@ final class IndexPageBudget {
 
   /** Above the limit, refuses a claim that would move the exempt OIDs and those of new nodes. */
   @Nullable Refused findClaimRefusal(long minimumOid) {
-    return minimumOid > getNextOid() ? memory.findIndexRefusal(store.getIndexPageCount()) : null;
+    return minimumOid > getNextOid() ? limits.findIndexRefusal(store.getIndexPageCount()) : null;
   }
 
   private long getNextOid() {

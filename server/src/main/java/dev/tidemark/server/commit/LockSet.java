@@ -4,12 +4,12 @@ import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.ObjectKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The locks of one vote or reservation.
@@ -26,14 +26,8 @@ import org.jspecify.annotations.Nullable;
  * writes.
  *
  * @param maps their checked ranges, and the maps that are written whole, are {@link RangeLocks}
- * @param sortedLocks what a large reservation has instead of {@code exclusiveIds} and {@code
- *     sharedIds}
  */
-record LockSet(
-    long[] exclusiveIds,
-    long[] sharedIds,
-    List<MapFootprint> maps,
-    @Nullable SortedLocks sortedLocks) {
+record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) implements Locks {
   /** Locking millions of targets one by one would stall the commit scheduler for seconds. */
   private static final int MAX_LOCKED_TARGETS = 100_000;
 
@@ -45,9 +39,11 @@ record LockSet(
    */
   private static final long ALL_NODES_LOCK = Long.MIN_VALUE + 1;
 
-  LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> maps) {
-    this(exclusiveIds, sharedIds, maps, null);
-  }
+  /** A lock's slot in the table, and its claim once another request names it too. */
+  private static final int TABLE_BYTES_PER_LOCK = 80;
+
+  /** A map's entries among the {@link RangeLocks}, and the footprint of a checked root. */
+  private static final int TABLE_BYTES_PER_MAP = 256;
 
   static LockSet createFromReserve(Reserve request, List<MapFootprint> maps) {
     return createFromOids(
@@ -69,7 +65,7 @@ record LockSet(
     }
     int keyCount = 0;
     for (MapFootprint map : maps) {
-      keyCount += map.getKeyLockCount();
+      keyCount += map.keyIds().length;
     }
     LongArrayList exclusiveIds = new LongArrayList(writtenOids.length + keyCount);
     exclusiveIds.addElements(0, writtenOids);
@@ -84,7 +80,7 @@ record LockSet(
       }
     }
     for (MapFootprint map : maps) {
-      for (int index = 0; index < map.getKeyLockCount(); index++) {
+      for (int index = 0; index < map.keyIds().length; index++) {
         (map.isAddition(index) ? sharedIds : exclusiveIds).add(map.keyIds()[index]);
       }
     }
@@ -123,23 +119,24 @@ record LockSet(
     return new LockSet(exclusiveIds, sharedIds, List.copyOf(mapsByRoot.values()));
   }
 
-  /** Includes the keys that {@link RangeLocks} has. */
-  long countLocks() {
-    if (sortedLocks != null) {
-      return sortedLocks.countLocks();
-    }
-    long count = (long) exclusiveIds.length + sharedIds.length;
-    for (MapFootprint map : maps) {
-      count += map.keyIds().length - map.getKeyLockCount();
-    }
-    return count;
+  @Override
+  public PackedLocks toPackedLocks() {
+    return new PackedLocks(ByteBuffer.wrap(PackedLocks.encodeLocks(this)));
   }
 
-  boolean isEmpty() {
-    return exclusiveIds.length == 0
-        && sharedIds.length == 0
-        && maps.isEmpty()
-        && sortedLocks == null;
+  @Override
+  public long countLocks() {
+    return (long) exclusiveIds.length + sharedIds.length;
+  }
+
+  @Override
+  public LongStream streamIds() {
+    return LongStream.concat(LongStream.of(exclusiveIds), LongStream.of(sharedIds));
+  }
+
+  /** Returns the heap that these locks take while they are in the {@link LockTable}. */
+  long estimateTableBytes() {
+    return TABLE_BYTES_PER_LOCK * countLocks() + (long) TABLE_BYTES_PER_MAP * maps.size();
   }
 
   private static void addExistenceLocks(LongArrayList lockIds, long[] oids) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Only {@link Request#reserving reserving} requests keep later writers out while they wait.
  *
  * <p>A lock that only one request names costs one insertion and one removal, and no allocation.
+ * {@link PackedLocks} are not inserted, but compared with each other request.
  */
 final class LockTable {
   /** The table never shrinks below this, or it would be rebuilt for each commit of many keys. */
@@ -29,10 +30,18 @@ final class LockTable {
   /** Added to the ticket of a granted reservation, so that its vote precedes every waiter. */
   private static final long HOLDER_TICKET_OFFSET = Long.MIN_VALUE;
 
+  private static final LockSet NO_LOCKS = new LockSet(new long[0], new long[0], List.of());
+
   /** A request for the locks of one vote or reservation. */
   static final class Request {
+    /** What it has in the table's indexes: all its locks, or none if they are packed. */
     private final LockSet locks;
-    private final boolean isReservation;
+
+    private final boolean isPacked;
+
+    /** Of an indexed request, this is made for its first comparison with a packed one. */
+    private @Nullable PackedLocks packedLocks;
+
     private final Runnable onGranted;
     private final Runnable onBlocked;
 
@@ -44,7 +53,7 @@ final class LockTable {
     /** The claims on locks that another request has named too. */
     private final List<Claim> queuedClaims = new ArrayList<>(0);
 
-    /** The requests that wait for it because of {@link RangeLocks} or {@link SortedLocks}. */
+    /** The requests that wait for it because of {@link RangeLocks} or {@link PackedLocks}. */
     private final List<Request> rangeWaiters = new ArrayList<>(0);
 
     /** The request in whose {@link #rangeWaiters} it is. */
@@ -64,9 +73,11 @@ final class LockTable {
      * The callbacks may call the table. {@code onBlocked} follows each check that finds a lock
      * taken.
      */
-    Request(LockSet locks, boolean reserving, Runnable onGranted, Runnable onBlocked) {
-      this.locks = locks;
-      this.isReservation = reserving;
+    Request(Locks locks, boolean reserving, Runnable onGranted, Runnable onBlocked) {
+      this.locks = locks instanceof LockSet indexed ? indexed : NO_LOCKS;
+      this.packedLocks = locks instanceof PackedLocks packed ? packed : null;
+      this.isPacked = packedLocks != null;
+
       this.reserving = reserving;
       this.onGranted = onGranted;
       this.onBlocked = onBlocked;
@@ -74,6 +85,13 @@ final class LockTable {
 
     List<MapFootprint> getMaps() {
       return locks.maps();
+    }
+
+    private PackedLocks getPackedLocks() {
+      if (packedLocks == null) {
+        packedLocks = locks.toPackedLocks();
+      }
+      return packedLocks;
     }
 
     /** Leaves the previous blocker's list, which would otherwise retain an ended request. */
@@ -125,7 +143,7 @@ final class LockTable {
   private final Long2ObjectOpenHashMap<Claim> queues = new Long2ObjectOpenHashMap<>(MIN_CAPACITY);
   private final RangeLocks rangeLocks = new RangeLocks();
   private final SequencedSet<Request> requests = new LinkedHashSet<>();
-  private final SequencedSet<Request> requestsWithSortedLocks = new LinkedHashSet<>();
+  private final SequencedSet<Request> packedRequests = new LinkedHashSet<>();
   private final PriorityQueue<Request> candidates =
       new PriorityQueue<>(Comparator.comparingLong(request -> request.ticket));
   private long lastTicket;
@@ -153,28 +171,13 @@ final class LockTable {
     grantCandidates();
   }
 
-  /**
-   * Returns whether the blocked {@code request} has the priority of a reservation, and its chain of
-   * current blockers ends at a granted vote. It may get another blocker when that vote ends.
-   */
-  boolean isReservingBehindGrantedVote(Request request) {
-    Request blocker = request;
-    while (blocker != null && blocker.state == State.BLOCKED) {
-      blocker =
-          blocker.rangeBlocker != null
-              ? blocker.rangeBlocker
-              : findClaimBlocker(blocker, blocker.blockedIndex);
-    }
-    return request.reserving && blocker != null && !blocker.isReservation;
-  }
-
   private void enqueue(Request request) {
     insertClaims(request.locks.exclusiveIds(), request.soleExclusive);
     insertClaims(request.locks.sharedIds(), request.soleShared);
     rangeLocks.addRequest(request);
     requests.add(request);
-    if (request.locks.sortedLocks() != null) {
-      requestsWithSortedLocks.add(request);
+    if (request.isPacked) {
+      packedRequests.add(request);
     }
     addCandidate(request);
   }
@@ -214,7 +217,7 @@ final class LockTable {
     request.queuedClaims.forEach(this::removeQueuedClaim);
     rangeLocks.removeRequest(request);
     requests.remove(request);
-    requestsWithSortedLocks.remove(request);
+    packedRequests.remove(request);
     request.setRangeBlocker(null);
     for (Request waiter : request.rangeWaiters) {
       waiter.rangeBlocker = null;
@@ -305,23 +308,22 @@ final class LockTable {
 
   private boolean areRangesGrantable(Request request) {
     Request blocker = rangeLocks.findBlocker(request);
-    request.setRangeBlocker(blocker != null ? blocker : findSortedLockBlocker(request));
+    request.setRangeBlocker(blocker != null ? blocker : findPackedBlocker(request));
     return request.rangeBlocker == null;
   }
 
-  /** Like {@link RangeLocks#findBlocker}, for the pairs in which one has {@link SortedLocks}. */
-  private @Nullable Request findSortedLockBlocker(Request request) {
-    if (requestsWithSortedLocks.isEmpty()) {
+  /** Like {@link RangeLocks#findBlocker}, for the pairs in which one has {@link PackedLocks}. */
+  private @Nullable Request findPackedBlocker(Request request) {
+    if (packedRequests.isEmpty()) {
       return null;
     }
-    SortedLocks ownLocks = SortedLocks.createFromLockSet(request.locks);
-    SequencedSet<Request> others =
-        request.locks.sortedLocks() != null ? requests : requestsWithSortedLocks;
-    for (Request other : others.reversed()) {
+    for (Request other : (request.isPacked ? requests : packedRequests).reversed()) {
       if (other.precedes(request, false)) {
-        SortedLocks otherLocks = SortedLocks.createFromLockSet(other.locks);
-        if (otherLocks.writesLockOf(ownLocks)
-            || (other.precedes(request, true) && ownLocks.writesLockOf(otherLocks))) {
+        PackedLocks ownLocks = request.getPackedLocks();
+        PackedLocks otherLocks = other.getPackedLocks();
+        if (ownLocks.dependsOn(otherLocks)
+            || (other.precedes(request, true)
+                && (ownLocks.sharesExclusiveLock(otherLocks) || otherLocks.dependsOn(ownLocks)))) {
           return other;
         }
       }

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  *     vote writes every key
  */
 record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
-  /** A key's lock takes 32 bytes, and 48 more for each request once two of them name it. */
-  private static final int MAX_KEY_LOCKS = 1 << 17;
+  private static final KeyOperations NO_OPERATIONS = KeyOperations.of(List.of());
+
+  /** Shared, since a commit may check hundreds of thousands of roots. */
+  private static final MapWrite FULL_RANGE_CHECK =
+      createFullRangeCheck(MapWrite.Action.UPDATE, NO_OPERATIONS);
 
   /** Decodes an intact envelope, and throws as {@link MapWrite#decodeChecked} does. */
   static MapFootprint decodeChecked(Write rootWrite) {
@@ -44,14 +47,18 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
 
   /** Returns a footprint that checks every key, and has the operations of {@code map}, if any. */
   static MapFootprint createFullRangeCheck(long rootOid, @Nullable MapFootprint map) {
-    MapWrite write =
-        new MapWrite(
-            map == null ? MapWrite.Action.UPDATE : map.write.action(),
-            NodeLimits.MIN_NODE_BYTES,
-            map == null ? KeyOperations.of(List.of()) : map.write.operations(),
-            List.of(KeyInterval.ALL),
-            List.of());
-    return createFromWrite(rootOid, map != null && map.uncached, write);
+    return map == null
+        ? createFromWrite(rootOid, false, FULL_RANGE_CHECK)
+        : new MapFootprint(
+            rootOid,
+            map.uncached,
+            createFullRangeCheck(map.write.action(), map.write.operations()),
+            map.keyIds);
+  }
+
+  private static MapWrite createFullRangeCheck(MapWrite.Action action, KeyOperations operations) {
+    return new MapWrite(
+        action, NodeLimits.MIN_NODE_BYTES, operations, List.of(KeyInterval.ALL), List.of());
   }
 
   boolean writesEveryKey() {
@@ -61,19 +68,6 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
   /** Returns whether the locks on its operations' keys do not cover all that it depends on. */
   boolean hasRanges() {
     return writesEveryKey() || !write.checks().isEmpty();
-  }
-
-  /** Returns how many keys have locks of their own: all, or none if {@link RangeLocks} has them. */
-  int getKeyLockCount() {
-    return locksKeysAsRanges() ? 0 : keyIds.length;
-  }
-
-  boolean locksKeysAsRanges() {
-    return keyIds.length > MAX_KEY_LOCKS;
-  }
-
-  boolean hasRangeLocks() {
-    return hasRanges() || locksKeysAsRanges();
   }
 
   boolean isAddition(int index) {
@@ -86,12 +80,6 @@ record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyId
       return !other.write.isReadOnly();
     }
     return write.checksKeyOf(other.write.operations());
-  }
-
-  /** Returns whether both write a key for which one of them takes no lock of its own. */
-  boolean sharesUnlockedKey(MapFootprint other) {
-    return (locksKeysAsRanges() || other.locksKeysAsRanges())
-        && write.operations().conflictsWith(other.write.operations());
   }
 
   /** Returns whether it writes nothing, or the stored root accepts its {@code maxNodeBytes}. */

@@ -11,6 +11,7 @@ import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.OidHistory;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ObjectStore;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ final class OidIssuer {
   }
 
   void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
+    String error = RequestChecks.findError(allocation, List.of());
+    if (error != null) {
+      reply.accept(new Refused(ErrorCode.INVALID_REQUEST, error));
+      return;
+    }
     ReplicatedState state = context.state().get();
     ObjectStore store = context.environment().store();
     long nextOid = Math.max(proposedNextOid, state.getNextOid());

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 sealed interface PrimaryEndpoint permits CommitCoordinator, PrimaryLink {
   boolean isReady();
 
-  /** Takes a request while {@link #isReady}, and calls {@code reply} exactly once. */
+  /** Takes over a request while {@link #isReady}, and calls {@code reply} exactly once. */
   void submit(ReceivedRequest request, Consumer<PrimaryReply> reply);
 
   /** Takes this server's report while {@link #isReady}. */

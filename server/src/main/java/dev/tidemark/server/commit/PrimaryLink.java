@@ -11,10 +11,10 @@ import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.PrimaryReply;
-import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -43,7 +43,18 @@ final class PrimaryLink implements PrimaryEndpoint {
   /** Fills a jumbo frame. The primary refuses this unknown command, and keeps the connection. */
   private static final AdminRequest PADDING = new AdminRequest("padding", new byte[9000]);
 
-  private record Forwarded(boolean mayCommit, Consumer<PrimaryReply> reply) {}
+  private record Forwarded(ReceivedRequest request, Consumer<PrimaryReply> reply) {
+    boolean mayCommit() {
+      return request.header() instanceof Finish
+          || (request.header() instanceof Vote vote && vote.finish());
+    }
+
+    /** It has kept its space in the spool, which limits its client's share of the primary's too. */
+    void sendReply(PrimaryReply answer) {
+      request.release();
+      reply.accept(answer);
+    }
+  }
 
   private final String address;
   private final ServerEnvironment environment;
@@ -72,7 +83,7 @@ final class PrimaryLink implements PrimaryEndpoint {
 
   @Override
   public void submit(ReceivedRequest request, Consumer<PrimaryReply> reply) {
-    Objects.requireNonNull(attempt).forward(request.getMessage(), reply);
+    Objects.requireNonNull(attempt).forward(request, reply);
   }
 
   @Override
@@ -116,7 +127,7 @@ final class PrimaryLink implements PrimaryEndpoint {
         connection.send(paddingRequestId, PADDING);
       }
       forward(
-          AllocateOids.QUERY,
+          ReceivedRequest.createUncharged(AllocateOids.QUERY, null),
           reply -> {
             if (reply instanceof OidBlock) {
               ready = true;
@@ -129,15 +140,24 @@ final class PrimaryLink implements PrimaryEndpoint {
       checkSilence();
     }
 
-    void forward(PrimaryRequest request, Consumer<PrimaryReply> reply) {
-      boolean mayCommit =
-          request instanceof Finish || (request instanceof Vote vote && vote.finish());
-      forwarded.put(++lastRequestId, new Forwarded(mayCommit, reply));
-      send(lastRequestId, request);
+    void forward(ReceivedRequest request, Consumer<PrimaryReply> reply) {
+      forwarded.put(++lastRequestId, new Forwarded(request, reply));
+      SpoolBuffer encoded = request.encoded();
+      if (encoded == null) {
+        send(lastRequestId, request.header());
+      } else {
+        encoded.retain();
+        connection.sendEncoded(lastRequestId, encoded.viewBytes(), encoded::release);
+        scheduleFlush();
+      }
     }
 
     void send(long requestId, Message message) {
       connection.send(requestId, message);
+      scheduleFlush();
+    }
+
+    private void scheduleFlush() {
       if (!flushScheduled) {
         flushScheduled = true;
         scheduler.execute(
@@ -152,7 +172,7 @@ final class PrimaryLink implements PrimaryEndpoint {
     public void onMessage(long requestId, Message message) {
       lastReceiveNanos = scheduler.getNanos();
       if (message instanceof PrimaryReply reply && forwarded.containsKey(requestId)) {
-        Objects.requireNonNull(forwarded.remove(requestId)).reply().accept(reply);
+        Objects.requireNonNull(forwarded.remove(requestId)).sendReply(reply);
       } else if (requestId != paddingRequestId) {
         fail();
       }
@@ -180,7 +200,7 @@ final class PrimaryLink implements PrimaryEndpoint {
       ready = false;
       connection.close();
       for (Forwarded request : forwarded.values()) {
-        request.reply().accept(request.mayCommit() ? new OutcomeUnknown() : BROKEN);
+        request.sendReply(request.mayCommit() ? new OutcomeUnknown() : BROKEN);
       }
       forwarded.clear();
       scheduler.schedule(RECONNECT_NANOS, PrimaryLink.this::connect);

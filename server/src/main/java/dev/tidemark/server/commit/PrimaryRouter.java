@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Mutation;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.state.Entry;
@@ -17,31 +18,95 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits requests and delivers each to the current primary, local or remote. During an election
+ * Spools requests and delivers each to the current primary, local or remote. During an election
  * they wait here, unsent, so a failover delays them instead of failing them.
  *
  * <p>Any thread may call the public methods. The rest runs on the commit scheduler.
  */
 public final class PrimaryRouter {
-  /** An event loop may handle a vote up to this cost itself, in about the time of a wake-up. */
-  private static final int MAX_INLINE_VOTE_BYTES = 32 << 10;
+  /** An event loop may handle a vote up to this size itself, in about the time of a wake-up. */
+  private static final int MAX_INLINE_VOTE_BYTES = 64 << 10;
 
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final Refused NO_PRIMARY =
       new Refused(ErrorCode.UNAVAILABLE, "This server has no primary");
 
-  private record Waiting(ReceivedRequest request, Consumer<PrimaryReply> reply, long sinceNanos) {}
+  /**
+   * Where a request comes from.
+   *
+   * @param forwarded whether a standby has sent it. It is never forwarded again
+   * @param sentTid the last TID that its client can know
+   */
+  public record Origin(boolean forwarded, long sentTid) {
+    public static final Origin STANDBY = new Origin(true, Long.MAX_VALUE);
+
+    public static Origin createForClient(long sentTid) {
+      return new Origin(false, sentTid);
+    }
+  }
+
+  private record Waiting(ReceivedRequest request, Consumer<PrimaryReply> reply, long sinceNanos) {
+    void refuse() {
+      request.release();
+      reply.accept(NO_PRIMARY);
+    }
+  }
+
+  /** Takes one request from the spool to the commit scheduler. */
+  private final class Delivery implements RequestReceiver.Listener {
+    private final Origin origin;
+    private final Consumer<PrimaryReply> reply;
+
+    Delivery(Origin origin, Consumer<PrimaryReply> reply) {
+      this.origin = origin;
+      this.reply = reply;
+    }
+
+    @Override
+    public void onReceived(ReceivedRequest request) {
+      if (request.header() instanceof Vote vote
+          && Math.max(vote.snapshotTid(), vote.commitId().baseTid()) > origin.sentTid()) {
+        request.release();
+        onRefused(
+            new Refused(
+                ErrorCode.INVALID_REQUEST, "The vote names a TID above " + origin.sentTid()));
+        return;
+      }
+      // A finish or an abort is small, but may end a vote of any size.
+      DecodedRequest decoded = request.decoded();
+      if (request.header() instanceof Vote
+          && (decoded == null || decoded.heapBytes() <= MAX_INLINE_VOTE_BYTES)) {
+        scheduler.executeInline(() -> deliverRequest(request));
+      } else {
+        scheduler.execute(() -> deliverRequest(request));
+      }
+    }
+
+    @Override
+    public void onRefused(Refused refusal) {
+      reply.accept(refusal);
+    }
+
+    private void deliverRequest(ReceivedRequest request) {
+      if (origin.forwarded() && !isPrimary()) {
+        request.release();
+        onRefused(CommitCoordinator.DEPOSED);
+      } else {
+        route(request, reply);
+      }
+    }
+  }
 
   private final CommitContext context;
   private final Scheduler scheduler;
   private final Runnable onPrimaryReady;
-  private final CommitMemory memory;
-  private final RequestAdmission admission;
+  private final RequestReceiver receiver;
+  private final AtomicLong lastUploaderId = new AtomicLong();
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private volatile @Nullable PrimaryEndpoint endpoint;
   private long term = -1;
@@ -50,27 +115,28 @@ public final class PrimaryRouter {
     this.context = context;
     this.scheduler = context.scheduler();
     this.onPrimaryReady = onPrimaryReady;
-    this.memory = new CommitMemory(context.settings().heapBytes());
-    this.admission = new RequestAdmission(memory);
+    this.receiver = new RequestReceiver(context);
   }
 
-  /** Submits a client's request. {@code reply} is called once, on any thread. */
-  public void submit(PrimaryRequest request, Consumer<PrimaryReply> reply) {
-    admit(request, reply, this::route);
+  /** Submits a request. {@code reply} is called once, on any thread. */
+  public void submit(PrimaryRequest request, Origin origin, Consumer<PrimaryReply> reply) {
+    receiver.receiveMessage(request, isPrimary(), new Delivery(origin, reply));
   }
 
-  /** Submits a request that a standby forwarded. It is never forwarded again. */
-  public void submitForwarded(PrimaryRequest request, Consumer<PrimaryReply> reply) {
-    admit(
-        request,
-        reply,
-        (admitted, release) -> {
-          if (endpoint instanceof CommitCoordinator) {
-            route(admitted, release);
-          } else {
-            release.accept(CommitCoordinator.DEPOSED);
-          }
-        });
+  /** Like {@link #submit}, for an encoded vote or reservation that is about to arrive. */
+  public TransferSink openUpload(
+      long uploaderId, int totalBytes, Origin origin, Consumer<PrimaryReply> reply) {
+    return receiver.openUpload(uploaderId, totalBytes, new Delivery(origin, reply));
+  }
+
+  /** Returns whether large requests need another server, because this one cannot spool them. */
+  public boolean isSpoolDiskFull() {
+    return receiver.isDiskFull();
+  }
+
+  /** Returns a new ID. The uploads under one ID get at most half of the spool. */
+  public long createUploaderId() {
+    return lastUploaderId.incrementAndGet();
   }
 
   /** Takes the report of a standby. */
@@ -100,7 +166,7 @@ public final class PrimaryRouter {
     if (current != null && current.isReady()) {
       long sentNanos = scheduler.getNanos();
       current.submit(
-          new ReceivedRequest(barrier),
+          ReceivedRequest.createUncharged(barrier, null),
           reply -> {
             if (reply instanceof BarrierProposed(long primaryMicros)) {
               onProposed.run();
@@ -155,40 +221,9 @@ public final class PrimaryRouter {
   /** Call it on the commit scheduler. */
   public void close() {
     switchEndpoint(term, null);
-    waiting.forEach(request -> request.reply().accept(NO_PRIMARY));
+    waiting.forEach(Waiting::refuse);
     waiting.clear();
-  }
-
-  private void admit(
-      PrimaryRequest message,
-      Consumer<PrimaryReply> reply,
-      BiConsumer<ReceivedRequest, Consumer<PrimaryReply>> delivery) {
-    ReceivedRequest request = new ReceivedRequest(message);
-    int admissionClass = admission.acquire(request);
-    if (admissionClass == RequestAdmission.REFUSED) {
-      context.counters().overloadRefusals.increment();
-      reply.accept(
-          new Refused(
-              ErrorCode.OVERLOADED,
-              "The commit queue holds over " + memory.getPoolBytes() + " bytes"));
-      return;
-    }
-    Consumer<PrimaryReply> release =
-        answer -> {
-          admission.release(request, admissionClass);
-          reply.accept(answer);
-        };
-    Refused refusal = isPrimary() ? request.prepare(context, memory) : null;
-    if (refusal != null) {
-      release.accept(refusal);
-      return;
-    }
-    // A finish or an abort is small, but may end a vote of any size.
-    if (message instanceof Vote && request.getHeldBytes() <= MAX_INLINE_VOTE_BYTES) {
-      scheduler.executeInline(() -> delivery.accept(request, release));
-    } else {
-      scheduler.execute(() -> delivery.accept(request, release));
-    }
+    context.spool().close();
   }
 
   private void route(ReceivedRequest request, Consumer<PrimaryReply> reply) {
@@ -205,7 +240,7 @@ public final class PrimaryRouter {
     long nowNanos = scheduler.getNanos();
     while (!waiting.isEmpty()
         && nowNanos - waiting.element().sinceNanos() >= ELECTION_TIMEOUT_NANOS) {
-      waiting.remove().reply().accept(NO_PRIMARY);
+      waiting.remove().refuse();
     }
   }
 
@@ -222,7 +257,7 @@ public final class PrimaryRouter {
     if (leader != null) {
       endpoint =
           leader.id() == context.environment().memberId()
-              ? new CommitCoordinator(newTerm, context, memory, this::onReady)
+              ? new CommitCoordinator(newTerm, context, this::onReady)
               : new PrimaryLink(leader.clientAddress(), context, this::onReady);
     }
   }

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of the {@link LockTable} that locks key ranges and whole maps. A checked range is a
  * shared lock, which is incompatible with a write of one of its keys. Requests without ranges are
- * never compared with each other. The keys of a very large write are compared here too, in their
- * sorted order, which takes no memory.
+ * never compared with each other.
  */
 final class RangeLocks {
   /** A granted or waiting request in the queue of one map. */
@@ -72,7 +71,7 @@ final class RangeLocks {
   void addRequest(Request request) {
     for (MapFootprint map : request.getMaps()) {
       allRequests.addEntry(request, map);
-      if (map.hasRangeLocks()) {
+      if (map.hasRanges()) {
         requestsWithRanges.addEntry(request, map);
       }
     }
@@ -89,12 +88,11 @@ final class RangeLocks {
    */
   @Nullable Request findBlocker(Request request) {
     for (MapFootprint map : request.getMaps()) {
-      MapQueues others = map.hasRangeLocks() ? allRequests : requestsWithRanges;
+      MapQueues others = map.hasRanges() ? allRequests : requestsWithRanges;
       for (QueueEntry other = others.lastEntriesByRoot.get(map.rootOid());
           other != null;
           other = other.previous) {
-        if ((other.request.precedes(request, true)
-                && (other.map.dependsOn(map) || other.map.sharesUnlockedKey(map)))
+        if ((other.request.precedes(request, true) && other.map.dependsOn(map))
             || (other.request.precedes(request, false) && map.dependsOn(other.map))) {
           return other.request;
         }

@@ -12,20 +12,17 @@ import dev.tidemark.tree.MalformedTreeException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that need no state, made on the thread that received it. */
 final class RequestChecks {
   private RequestChecks() {}
 
-  /**
-   * Returns what is wrong with {@code request}, or null. Adds its map writes to {@code maps}. A
-   * {@link Reserve} needs {@link #findReserveError} instead.
-   */
+  /** Returns what is wrong with {@code request}, or null. Adds its map writes to {@code maps}. */
   static @Nullable String findError(PrimaryRequest request, List<MapFootprint> maps) {
     return switch (request) {
       case Vote vote -> findVoteError(vote, maps);
+      case Reserve reserve -> findReserveError(reserve, maps);
       case AllocateOids(int count, long minimumOid, _)
           when count < 0
               || count > Limits.MAX_COMMIT_OBJECTS
@@ -37,10 +34,9 @@ final class RequestChecks {
     };
   }
 
-  /** Returns what is wrong with {@code reserve}, or null. Passes each map write to {@code maps}. */
-  static @Nullable String findReserveError(Reserve reserve, BiConsumer<Write, MapFootprint> maps) {
-    if (reserve.reservationId() == 0 || reserve.uploadBytes() < 0) {
-      return "reservationId must not be 0, and uploadBytes must not be negative";
+  private static @Nullable String findReserveError(Reserve reserve, List<MapFootprint> maps) {
+    if (reserve.reservationId() == 0) {
+      return "reservationId must not be 0";
     }
     for (long[] oids :
         List.of(reserve.writtenOids(), reserve.checkedOids(), reserve.deletedOids())) {
@@ -100,7 +96,7 @@ final class RequestChecks {
         return "Object " + write.oid() + " fails its checksum";
       }
       if (write.isMapWrite()) {
-        String error = findMapWriteError(write, (_, map) -> maps.add(map));
+        String error = findMapWriteError(write, maps);
         if (error != null) {
           return "The operations on map " + write.oid() + " are malformed: " + error;
         }
@@ -131,10 +127,9 @@ final class RequestChecks {
     return null;
   }
 
-  private static @Nullable String findMapWriteError(
-      Write write, BiConsumer<Write, MapFootprint> maps) {
+  private static @Nullable String findMapWriteError(Write write, List<MapFootprint> maps) {
     try {
-      maps.accept(write, MapFootprint.decodeChecked(write));
+      maps.add(MapFootprint.decodeChecked(write));
       return null;
     } catch (MalformedTreeException | IllegalArgumentException | BufferUnderflowException e) {
       return String.valueOf(e.getMessage());

@@ -8,29 +8,26 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
+import dev.tidemark.protocol.RequestSize;
+import dev.tidemark.server.commit.admission.AdmissionQueue;
+import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client holds before it votes: locks, so that its transaction cannot lose again, or the
- * memory for a large upload. They affect progress only: the vote is validated like any other. The
- * commit scheduler owns it.
+ * The locks that a client holds before it votes, so that its transaction cannot lose again. They
+ * affect progress only: the vote is validated like any other. The commit scheduler owns it.
  *
  * <p>A grant lasts one period, so a client that is gone delays others by no more. A live one renews
  * it, up to {@link Limits#MAX_RESERVATION_DURATION}. A reservation that waits in the {@link
  * LockTable} delays others too, and also lasts only while it is renewed.
  *
- * <p>The {@link RequestAdmission} counts a reservation only until its grant. From then on its locks
- * are charged to the budget for reservations. If they do not fit, the grant expires at once: after
- * a refusal the client would repeat the upload or fail, whereas now it runs its attempt.
+ * <p>A reservation needs pooled heap only while it is decoded. From then on its locks are in the
+ * spool (F1).
  */
 final class Reservations {
   /**
@@ -44,9 +41,6 @@ final class Reservations {
    */
   private static final long GRACE_NANOS_PER_LOCK = 2_000;
 
-  /** A reservation up to this size may use the part of the budget that larger ones leave. */
-  private static final long MAX_SMALL_RESERVATION_BYTES = 32 << 10;
-
   private static final Refused ENDED =
       new Refused(ErrorCode.VOTE_EXPIRED, "The reservation has expired or was consumed");
 
@@ -55,22 +49,23 @@ final class Reservations {
    *
    * @param locks which the vote must replace or release
    * @param keyPin null if it was not granted; otherwise the vote must release it
+   * @param spoolReleaser frees the bytes of {@code locks}, once they have left the lock table
    */
-  record Consumed(LockTable.Request locks, RecentKeys.@Nullable Pin keyPin) {}
+  record Consumed(
+      LockTable.Request locks, RecentKeys.@Nullable Pin keyPin, Runnable spoolReleaser) {}
 
-  private final class Reservation {
+  private final class Reservation implements Admission.Owner {
     final long sequence = ++reservationCount;
     final long id;
-    final LockSet lockSet;
-    final long heapBytes;
+    final long snapshotTid;
+    final Admission admission;
 
-    /** Null once it is granted or refused, since no budget counts it from then on. */
-    @Nullable Reserve request;
+    /** Whether it has been decoded, and has entered the {@link ReservationQueue}. */
+    boolean hasLocks;
 
     /** Null until it leaves the {@link ReservationQueue}. */
-    LockTable.@Nullable Request locks;
+    LockTable.@Nullable Request lockRequest;
 
-    UploadPermits.@Nullable Permit uploadPermit;
     RecentKeys.@Nullable Pin keyPin;
 
     /** Null once it is granted or refused. */
@@ -79,19 +74,37 @@ final class Reservations {
     long expiryNanos;
     long maxExpiryNanos;
     int awaitedExpiryCount;
-    long chargedBytes;
 
-    Reservation(Reserve request, LockSet lockSet, long heapBytes, Consumer<PrimaryReply> reply) {
-      this.id = request.reservationId();
-      this.request = request;
-      this.lockSet = lockSet;
-      this.heapBytes = heapBytes;
+    Reservation(Reserve header, ReceivedRequest request, Consumer<PrimaryReply> reply) {
+      this.id = header.reservationId();
+      this.snapshotTid = header.snapshotTid();
+      this.admission =
+          new Admission(context, admissionQueue, request, header.clientId(), header.batch(), this);
       this.reply = reply;
     }
 
+    @Override
+    public void onActive() {
+      admission.keepOnlyLocks();
+      Refused refusal = admission.findWaitRefusal();
+      if (refusal != null) {
+        onRefused(refusal);
+        return;
+      }
+      hasLocks = true;
+      queue.add(this, listQueueIds(admission.getLocks()));
+    }
+
+    @Override
+    public void onRefused(Refused refusal) {
+      answer(refusal);
+      release(id);
+    }
+
     void acquireLocks() {
-      LockTable.Request acquired = new LockTable.Request(lockSet, true, this::grantLocks, () -> {});
-      locks = acquired;
+      LockTable.Request acquired =
+          new LockTable.Request(admission.getLocks(), true, this::grantLocks, () -> {});
+      lockRequest = acquired;
       lockTable.acquire(acquired);
       if (reply != null) {
         expiryNanos = scheduler.getNanos() + getWaitTimeoutNanos();
@@ -104,41 +117,21 @@ final class Reservations {
         // A vote has consumed it and is about to replace its locks. Nothing would release a pin.
         return;
       }
-      long grantTid = lastTid.getAsLong();
+      long grantTid = context.state().get().getLastTid();
       keyPin = recentKeys.pinAfter(grantTid);
-      long limitBytes =
-          heapBytes <= MAX_SMALL_RESERVATION_BYTES
-              ? memory.getReservationBytes()
-              : memory.getLargeReservationBytes();
-      boolean fitsBudget = grantedBytes + heapBytes <= limitBytes;
-      if (fitsBudget) {
-        chargedBytes = heapBytes;
-        grantedBytes += chargedBytes;
-      }
-      grant(grantTid);
-      if (!fitsBudget) {
-        expiryNanos = scheduler.getNanos();
-        maxExpiryNanos = expiryNanos;
-        // The timer defers the release until the lock table's callback has returned.
-        scheduleExpiry(id, 0);
-      }
-    }
-
-    void grant(long requiredTid) {
       long nowNanos = scheduler.getNanos();
       expiryNanos = nowNanos + getTimeoutNanos();
       maxExpiryNanos =
           nowNanos + Math.max(getTimeoutNanos(), Limits.MAX_RESERVATION_DURATION.toNanos());
       scheduleExpiry(id, periodNanos);
-      if (request != null) {
-        answer(
-            new Reserved(
-                TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(request), requiredTid));
-      }
+      answer(
+          new Reserved(
+              TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(this), grantTid));
     }
 
     long getTimeoutNanos() {
-      return periodNanos + GRACE_NANOS_PER_LOCK * lockSet.countLocks();
+      return periodNanos
+          + (hasLocks ? GRACE_NANOS_PER_LOCK * admission.getLocks().countLocks() : 0);
     }
 
     long getWaitTimeoutNanos() {
@@ -148,7 +141,7 @@ final class Reservations {
     void answer(PrimaryReply answer) {
       Consumer<PrimaryReply> pending = reply;
       reply = null;
-      request = null;
+
       if (pending != null) {
         pending.accept(answer);
       }
@@ -158,81 +151,59 @@ final class Reservations {
   private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
   private final ReservationQueue<Reservation> queue =
       new ReservationQueue<>(Reservation::acquireLocks);
+  private final CommitContext context;
+  private final AdmissionQueue admissionQueue;
   private final LockTable lockTable;
   private final RecentKeys recentKeys;
-  private final UploadPermits uploadPermits;
-  private final CommitMemory memory;
   private final Scheduler scheduler;
   private final long periodNanos;
-  private final LongSupplier lastTid;
-  private final LongUnaryOperator currentTids;
   private long reservationCount;
-  private long grantedBytes;
 
-  Reservations(
-      LockTable lockTable,
-      RecentKeys recentKeys,
-      CommitMemory memory,
-      Scheduler scheduler,
-      Duration period,
-      LongSupplier lastTid,
-      LongUnaryOperator currentTids) {
-    this.lockTable = lockTable;
-    this.recentKeys = recentKeys;
-    this.uploadPermits = new UploadPermits(memory);
-    this.memory = memory;
-    this.scheduler = scheduler;
-    this.periodNanos = period.toNanos();
-    this.lastTid = lastTid;
-    this.currentTids = currentTids;
-  }
-
-  /** A replacement queues behind the waiters, so that it cannot starve them. */
-  void reserve(Reserve request, ReservedLocks requestedLocks, Consumer<PrimaryReply> reply) {
-    release(request.reservationId());
-    ReservedLocks locks = compactIfBudgetIsLow(requestedLocks);
-    LockSet lockSet = locks.lockSet();
-    if (lockSet.isEmpty() && request.uploadBytes() == 0) {
-      reply.accept(new Done(0));
-      return;
-    }
-    Reservation reservation = new Reservation(request, lockSet, locks.heapBytes(), reply);
-    reservations.put(request.reservationId(), reservation);
-    if (request.uploadBytes() == 0) {
-      queue.add(reservation, listQueueIds(reservation));
-    } else {
-      reservation.uploadPermit =
-          uploadPermits.acquire(
-              request.uploadBytes(), request.holdsLocks(), () -> reservation.grant(0));
-    }
-  }
-
-  /** Keeps a few reservations in the lock table's form from filling the budget. */
-  private ReservedLocks compactIfBudgetIsLow(ReservedLocks locks) {
-    if (locks.heapBytes() <= MAX_SMALL_RESERVATION_BYTES) {
-      return locks;
-    }
-    long budgetBytes = memory.getReservationBytes();
-    long otherBytes = reservations.values().stream().mapToLong(other -> other.heapBytes).sum();
-    return otherBytes > Math.max(budgetBytes / 16, budgetBytes / 2 - locks.heapBytes())
-        ? locks.createCompactCopy()
-        : locks;
+  Reservations(CommitContext context, AdmissionQueue admissionQueue, ConflictIndex conflictIndex) {
+    this.context = context;
+    this.admissionQueue = admissionQueue;
+    this.lockTable = conflictIndex.getLockTable();
+    this.recentKeys = conflictIndex.getRecentKeys();
+    this.scheduler = context.scheduler();
+    this.periodNanos = context.settings().reservationTimeout().toNanos();
   }
 
   /**
-   * Returns the locks at which {@code reservation} queues. The queue's table would take several
-   * times the memory of {@link SortedLocks}, so one ID represents all of those, and a reservation
-   * also queues at the IDs of the earlier ones that it overlaps.
+   * Takes over {@code request}. A replacement queues behind the waiters, so that it cannot starve
+   * them.
    */
-  private long[] listQueueIds(Reservation reservation) {
-    SortedLocks locks = reservation.lockSet.sortedLocks();
-    if (locks == null) {
-      return reservation.lockSet.exclusiveIds();
+  void reserve(Reserve header, ReceivedRequest request, Consumer<PrimaryReply> reply) {
+    release(header.reservationId());
+    if (request.size().equals(RequestSize.EMPTY)) {
+      request.release();
+      reply.accept(new Done(0));
+      return;
     }
+    Reservation reservation = new Reservation(header, request, reply);
+    reservations.put(header.reservationId(), reservation);
+    reservation.admission.resume();
+  }
+
+  boolean isGranted(long reservationId) {
+    Reservation reservation = reservationId == 0 ? null : reservations.get(reservationId);
+    return reservation != null && reservation.keyPin != null;
+  }
+
+  /**
+   * Returns the locks at which a reservation of {@code locks} queues. The queue's table would take
+   * several times the memory of {@link PackedLocks}, so one ID represents all of those, and a
+   * reservation also queues at the IDs of the earlier ones that it overlaps.
+   */
+  private long[] listQueueIds(Locks locks) {
+    if (locks instanceof LockSet indexed) {
+      return indexed.exclusiveIds();
+    }
+    PackedLocks packed = locks.toPackedLocks();
     LongArrayList queueIds = new LongArrayList();
     for (Reservation other : reservations.values()) {
-      SortedLocks otherLocks = other.lockSet.sortedLocks();
-      if (otherLocks != null && locks.sharesExclusiveLock(otherLocks)) {
+      if (other.hasLocks
+          && other.admission.getLocks() instanceof PackedLocks otherLocks
+          && packed.sharesExclusiveLock(otherLocks)) {
         queueIds.add(Long.MAX_VALUE - other.sequence);
       }
     }
@@ -261,30 +232,27 @@ final class Reservations {
 
   /** Ends a reservation. Returns null if it had expired or was not in the lock table yet. */
   @Nullable Consumed consume(long reservationId) {
-    Reservation reservation = reservations.remove(reservationId);
+    Reservation reservation = reservations.isEmpty() ? null : reservations.remove(reservationId);
     if (reservation == null) {
       return null;
     }
-    grantedBytes -= reservation.chargedBytes;
     reservation.answer(ENDED);
-    if (reservation.uploadPermit != null) {
-      uploadPermits.release(reservation.uploadPermit);
+    if (reservation.hasLocks) {
+      queue.remove(reservation);
+    }
+    if (reservation.lockRequest == null) {
+      reservation.admission.release();
       return null;
     }
-    queue.remove(reservation);
-    return reservation.locks == null ? null : new Consumed(reservation.locks, reservation.keyPin);
-  }
-
-  boolean isReservedUploadWaiting() {
-    return uploadPermits.isReservedUploadWaiting();
-  }
-
-  boolean hasReservedUploadBehind(long uploadBytes) {
-    return uploadPermits.hasReservedUploadBehind(uploadBytes);
+    return new Consumed(
+        reservation.lockRequest, reservation.keyPin, reservation.admission::release);
   }
 
   void close(Refused refusal) {
-    reservations.values().forEach(reservation -> reservation.answer(refusal));
+    for (Reservation reservation : reservations.values()) {
+      reservation.answer(refusal);
+      reservation.admission.release();
+    }
     reservations.clear();
   }
 
@@ -293,6 +261,7 @@ final class Reservations {
     if (ended != null) {
       recentKeys.unpin(ended.keyPin());
       lockTable.release(ended.locks());
+      ended.spoolReleaser().run();
     }
   }
 
@@ -341,17 +310,16 @@ final class Reservations {
     release(reservationId);
   }
 
-  private long[] listChangedOids(Reserve request) {
-    LongArrayList changedOids = new LongArrayList(0);
-    for (long[] oids : List.of(request.writtenOids(), request.checkedOids())) {
-      for (int index = 0;
-          index < oids.length && changedOids.size() < Limits.MAX_REQUEST_OIDS;
-          index++) {
-        if (Math.abs(currentTids.applyAsLong(oids[index])) > request.snapshotTid()) {
-          changedOids.add(oids[index]);
-        }
-      }
-    }
-    return changedOids.toLongArray();
+  /** The IDs of other locks than those of objects lie outside the range of OIDs. */
+  private long[] listChangedOids(Reservation reservation) {
+    ObjectStore store = context.environment().store();
+    return reservation
+        .admission
+        .getLocks()
+        .streamIds()
+        .filter(id -> id >= 0 && id <= Limits.MAX_OID)
+        .filter(oid -> Math.abs(store.getCurrentTid(oid)) > reservation.snapshotTid)
+        .limit(Limits.MAX_REQUEST_OIDS)
+        .toArray();
   }
 }

@@ -8,43 +8,43 @@ import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
-import dev.tidemark.server.commit.admission.FlowKey;
+import dev.tidemark.protocol.RequestSize;
+import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.state.Command;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each commit of one term through vote and finish. The commit scheduler owns it.
  *
  * <pre>
- * waiting for locks -&gt; validated -&gt; granted -&gt; finishing -&gt; applied
- * |                      |             |
- * withdrawn              rejected      aborted or expired
+ * queued -&gt; locking -&gt; locked -&gt; validating -&gt; granted -&gt; finishing -&gt; proposed -&gt; applied
+ * |___________________________|    |             |                      |
+ *   shed, withdrawn or refused     rejected      aborted or expired     shed
  * </pre>
  *
- * <p>A finishing commit keeps its locks until it is applied. A validation therefore always finds
- * the real current TIDs of its objects in the store, however many commits are in flight.
+ * <p>A commit keeps its locks until it is applied. A validation therefore always finds the real
+ * current TIDs of its objects in the store, however many commits are in flight. Its {@link
+ * Admission} is suspended while it waits for locks or for its finish.
  */
 final class Votes {
-  /** A vote waits this long for locks before it yields its reserved upload permit. */
-  private static final long PERMIT_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
+  private final CommitContext context;
+  private final Proposer proposer;
+  private final AdmissionQueue admissionQueue;
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
   private final MapHandovers handovers;
   private final Reservations reservations;
-  private final CommitContext context;
-  private final Proposer proposer;
   private final VoteResources resources;
   private final long waitTimeoutNanos;
   private long voteCount;
@@ -52,51 +52,28 @@ final class Votes {
   Votes(
       CommitContext context,
       Proposer proposer,
-      DiskBudget diskBudget,
-      OidBudget oidBudget,
-      IndexPageBudget indexPageBudget,
-      CommitMemory memory) {
-    this.resources = new VoteResources(context, diskBudget, oidBudget, indexPageBudget, memory);
+      AdmissionQueue admissionQueue,
+      ConflictIndex conflictIndex,
+      Reservations reservations,
+      VoteResources resources) {
     this.context = context;
     this.proposer = proposer;
+    this.admissionQueue = admissionQueue;
+    this.conflictIndex = conflictIndex;
+    this.reservations = reservations;
+    this.resources = resources;
+    this.lockTable = conflictIndex.getLockTable();
+    this.handovers = new MapHandovers(context, conflictIndex, this::voteForHandover);
     this.waitTimeoutNanos =
         Math.max(
             context.settings().voteTimeout().toNanos(), Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos());
-    this.conflictIndex = new ConflictIndex(context);
-    this.lockTable = conflictIndex.getLockTable();
-    this.handovers = new MapHandovers(context, conflictIndex, this::vote);
-    this.reservations =
-        new Reservations(
-            lockTable,
-            conflictIndex.getRecentKeys(),
-            memory,
-            context.scheduler(),
-            context.settings().reservationTimeout(),
-            () -> context.state().get().getLastTid(),
-            context.environment().store()::getCurrentTid);
   }
 
-  /** Prepares for the first vote, once the term's epoch is applied at {@code epochTid}. */
-  void startAfter(long epochTid) {
-    conflictIndex.startAfter(epochTid);
-  }
-
-  void reserve(Reserve request, ReservedLocks locks, Consumer<PrimaryReply> reply) {
-    reservations.reserve(request, locks, reply);
-    if (request.uploadBytes() > 0 && reservations.isReservedUploadWaiting()) {
-      refuseBlockedVotes(PendingCommit::findPermitRefusal);
-    }
-  }
-
-  void renewReservation(long reservationId, Consumer<PrimaryReply> reply) {
-    reservations.renew(reservationId, reply);
-  }
-
-  void vote(Footprint footprint, Consumer<PrimaryReply> reply) {
-    Vote vote = footprint.vote();
-    PendingCommit earlier = commits.get(vote.commitId());
-    if (earlier != null) {
+  /** Takes over {@code request}, whose header is {@code vote}. */
+  void vote(Vote vote, ReceivedRequest request, Consumer<PrimaryReply> reply) {
+    if (commits.containsKey(vote.commitId())) {
       // The client repeats a vote whose reply it lost, or that still waits.
+      request.release();
       if (vote.finish()) {
         finish(vote.commitId(), vote.clientMicros(), reply);
       } else {
@@ -104,36 +81,14 @@ final class Votes {
       }
       return;
     }
-    Reservations.Consumed reserved = reservations.consume(vote.reservationId());
-    PendingCommit commit = new PendingCommit(footprint, reserved, reply);
-    // Before its locks take memory. A vote with a reservation is never refused here.
-    Refused refusal = commit.charge.admitHeap(commit.charge.getCostWithoutNodes().heapBytes());
-    if (refusal != null) {
-      reply.accept(refusal);
-      return;
-    }
-    if (reserved != null && resources.isHeapOvercommitted()) {
-      refuseBlockedVotes(other -> other.charge.findExcessRefusal());
-    }
+    PendingCommit commit = new PendingCommit(vote, request, reply);
     commits.put(vote.commitId(), commit);
-    if (commit.awaitHandover()) {
-      if (reserved != null) {
-        lockTable.release(reserved.locks());
-      }
-    } else if (reserved == null) {
-      lockTable.acquire(commit.locks);
-    } else {
-      lockTable.replace(reserved.locks(), commit.locks);
+    if (reservations.isGranted(vote.reservationId())) {
+      commit.admission.markLockHolder();
     }
-  }
-
-  /** Frees memory for a vote with a reservation. The clients retry. */
-  private void refuseBlockedVotes(Function<PendingCommit, @Nullable Refused> refusals) {
-    for (PendingCommit commit : List.copyOf(commits.values())) {
-      Refused refusal = commit.blocked ? refusals.apply(commit) : null;
-      if (refusal != null) {
-        commit.end(refusal);
-      }
+    commit.admission.resume();
+    if (commit.isUndecided()) {
+      scheduleWaitExpiry(vote.commitId(), commit.sequence, waitTimeoutNanos);
     }
   }
 
@@ -152,9 +107,8 @@ final class Votes {
     PendingCommit commit = commits.get(commitId);
     if (commit == null) {
       reply.accept(createExpiryRefusal());
-    } else if (commit.leaveGranted()) {
-      commit.reply = reply;
-      commit.finish(clientMicros, context.scheduler().getNanos());
+    } else if (commit.stage == Stage.GRANTED) {
+      commit.acceptFinish(clientMicros, reply);
     } else {
       reply.accept(new OutcomeUnknown());
     }
@@ -163,89 +117,197 @@ final class Votes {
   /** Ends a granted or waiting vote. One that is being validated or finished ends by itself. */
   void abort(CommitId commitId) {
     PendingCommit commit = commits.get(commitId);
-    if (commit != null && commit.leaveGranted()) {
+    if (commit != null && commit.stage == Stage.GRANTED) {
       commit.release();
-    } else if (commit != null && commit.blocked) {
+    } else if (commit != null && commit.isWaiting()) {
       commit.withdraw();
     }
   }
 
-  /** Refuses the waiting requests. The proposer answers the finishing commits. */
+  /** Refuses the open requests. The proposer answers the proposed commits. */
   void close(Refused refusal) {
-    reservations.close(refusal);
     handovers.close();
     for (PendingCommit commit : commits.values()) {
-      if (commit.stage == Stage.WAITING) {
+      if (commit.isUndecided() || commit.stage == Stage.FINISHING) {
         commit.reply.accept(refusal);
       }
+      commit.stage = Stage.ENDED;
+      commit.admission.release();
     }
     commits.clear();
   }
 
-  private enum Stage {
-    WAITING,
-    GRANTED,
-    FINISHING
+  private void voteForHandover(Footprint footprint, Consumer<PrimaryReply> reply) {
+    Vote vote = footprint.vote();
+    long heapBytes = CommitCost.computeHeapBytes(RequestSize.measure(vote), List.of());
+    DecodedRequest decoded =
+        new DecodedRequest(null, footprint, footprint.createLocks(context), heapBytes);
+    vote(vote, ReceivedRequest.createUncharged(vote, decoded), reply);
   }
 
-  private final class PendingCommit implements Proposer.CommitCompletion {
+  private enum Stage {
+    /** Waits for its admission or for the handover of a map, and is not in the lock table. */
+    QUEUED,
+    LOCKING,
+    /** Has its locks, and waits for heap. */
+    LOCKED,
+    VALIDATING,
+    GRANTED,
+    /** Has its finish, and waits for heap. */
+    FINISHING,
+    PROPOSED,
+    ENDED
+  }
+
+  private final class PendingCommit implements Admission.Owner, Proposer.CommitCompletion {
     final long sequence = ++voteCount;
-    final Vote vote;
-    final Footprint footprint;
-    final VoteResources.Charge charge;
-    final LockTable.Request locks;
-    final RecentKeys.@Nullable Pin keyPin;
-    final long receivedNanos = context.scheduler().getNanos();
-    long lastRenewalNanos = receivedNanos;
+
+    /** Has no writes and no OIDs if the vote is encoded. */
+    final Vote header;
+
+    final Admission admission;
+    final VoteResources.Charge charge = resources.createCharge();
     Consumer<PrimaryReply> reply;
-    Stage stage = Stage.WAITING;
-    boolean blocked;
-    long work;
+    Stage stage = Stage.QUEUED;
+    LockTable.@Nullable Request lockRequest;
+    RecentKeys.@Nullable Pin keyPin;
+    boolean hasReservation;
+
+    /** Set by the validation. */
+    @Nullable CommitCost cost;
+
+    long lastRenewalNanos = context.scheduler().getNanos();
+
+    // The client's time in the request that finishes it, and when that request arrived.
+    long clientMicros;
+    long requestNanos = lastRenewalNanos;
+
     long expiryNanos;
     long maxExpiryNanos;
 
-    PendingCommit(
-        Footprint footprint,
-        Reservations.@Nullable Consumed reserved,
-        Consumer<PrimaryReply> reply) {
-      this.vote = footprint.vote();
-      this.footprint = footprint;
-      this.charge = resources.createCharge(footprint, reserved != null);
+    PendingCommit(Vote header, ReceivedRequest request, Consumer<PrimaryReply> reply) {
+      this.header = header;
       this.reply = reply;
-      this.keyPin = reserved == null ? null : reserved.keyPin();
-      this.locks =
-          new LockTable.Request(footprint.locks(), false, this::onGranted, this::onBlocked);
+      this.clientMicros = header.clientMicros();
+      this.admission =
+          new Admission(
+              context, admissionQueue, request, header.commitId().clientId(), header.batch(), this);
     }
 
-    /** Returns whether the vote waits, without locks, until the servers own one of its maps. */
-    boolean awaitHandover() {
-      return handovers.deferVote(
-          footprint,
-          refusal -> {
-            if (refusal.isPresent()) {
-              removeCommit();
-              reply.accept(refusal.get());
-            } else if (!awaitHandover()) {
-              lockTable.acquire(locks);
-            }
-          });
+    boolean isWaiting() {
+      return stage == Stage.QUEUED || stage == Stage.LOCKING || stage == Stage.LOCKED;
+    }
+
+    boolean isUndecided() {
+      return isWaiting() || stage == Stage.VALIDATING;
+    }
+
+    @Override
+    public void onActive() {
+      switch (stage) {
+        case QUEUED -> acquireLocks();
+        case LOCKED -> validate();
+        case FINISHING -> propose();
+        default -> throw new IllegalStateException("A vote was admitted in stage " + stage);
+      }
+    }
+
+    @Override
+    public void onRefused(Refused refusal) {
+      end(refusal);
+    }
+
+    private void acquireLocks() {
+      Reservations.Consumed reserved = reservations.consume(header.reservationId());
+      if (reserved != null) {
+        hasReservation = true;
+        keyPin = reserved.keyPin();
+      }
+      if (handovers.deferVote(admission.getFootprint(), this::onHandoverEnded)) {
+        if (reserved != null) {
+          lockTable.release(reserved.locks());
+        }
+        suspendUnlessRefused();
+      } else {
+        stage = Stage.LOCKING;
+        LockTable.Request request =
+            new LockTable.Request(admission.getLocks(), false, this::onGranted, this::onBlocked);
+        lockRequest = request;
+        if (reserved == null) {
+          lockTable.acquire(request);
+        } else {
+          lockTable.replace(reserved.locks(), request);
+        }
+      }
+      if (reserved != null) {
+        reserved.spoolReleaser().run();
+      }
+    }
+
+    private void onHandoverEnded(Optional<Refused> refusal) {
+      if (stage == Stage.QUEUED) {
+        refusal.ifPresentOrElse(this::end, admission::resume);
+      }
+    }
+
+    /** A rejection is final with or without the locks, so a vote that has lost stops waiting. */
+    private void onBlocked() {
+      Footprint footprint = admission.findFootprint();
+      PrimaryReply rejection =
+          footprint == null ? null : conflictIndex.findEarlyRejection(footprint);
+      if (rejection != null) {
+        reject(rejection);
+      } else {
+        suspendUnlessRefused();
+      }
+    }
+
+    /** A vote with a reservation is not refused, since it would lose its locks. */
+    private boolean suspendUnlessRefused() {
+      Refused refusal = hasReservation ? null : admission.findWaitRefusal();
+      if (refusal != null) {
+        end(refusal);
+      } else {
+        admission.suspend();
+      }
+      return refusal == null;
     }
 
     private void onGranted() {
+      stage = Stage.LOCKED;
+      if (admission.isActive()) {
+        validate();
+      } else {
+        admission.markLockHolder();
+        admission.resume();
+      }
+    }
+
+    private void validate() {
+      stage = Stage.VALIDATING;
       long waitedNanos = getNanosSinceRenewal();
-      blocked = false;
-      charge.endWait();
-      CommitCost bound = charge.findAdmissibleBound();
+      Footprint footprint = admission.getFootprint();
+      CommitCost requestCost =
+          CommitCost.createFromVote(footprint, admission.getRequestHeapBytes());
+      CommitCost bound = requestCost.addNodeBound(footprint.maps());
+      boolean countsNodes =
+          !footprint.maps().isEmpty()
+              && (bound == null
+                  || !resources.hasRoomForBound(bound)
+                  || !admission.tryReserveNodeBound(bound.heapBytes() - requestCost.heapBytes()));
       conflictIndex.validate(
           footprint,
-          bound == null ? charge.getCostWithoutNodes() : bound,
-          bound == null,
-          verdict -> onValidated(verdict, bound == null, waitedNanos));
+          countsNodes ? requestCost : Objects.requireNonNull(bound),
+          countsNodes,
+          verdict -> onValidated(verdict, requestCost, countsNodes, waitedNanos));
     }
 
     private void onValidated(
-        ConflictIndex.Verdict verdict, boolean nodesCounted, long waitedNanos) {
-      if (!equals(commits.get(vote.commitId()))) {
+        ConflictIndex.Verdict verdict,
+        CommitCost requestCost,
+        boolean nodesCounted,
+        long waitedNanos) {
+      if (stage != Stage.VALIDATING) {
         // The term ended during a disk read, and the vote has been refused.
         return;
       }
@@ -253,48 +315,31 @@ final class Votes {
         reject(verdict.rejection());
         return;
       }
-      work = verdict.cost().computeWork(footprint);
-      Refused refusal = charge.admitCost(verdict.cost(), nodesCounted);
+      Refused tooLarge = context.limits().findRefusal(verdict.cost());
+      if (tooLarge != null) {
+        end(tooLarge);
+        return;
+      }
+      stage = Stage.LOCKED;
+      if (nodesCounted && !admission.tryResize(verdict.cost().heapBytes())) {
+        admission.markLockHolder();
+        admission.requeue();
+        return;
+      }
+      cost = verdict.cost();
+      Refused refusal = charge.admitCost(admission.getFootprint(), cost, requestCost);
       if (refusal != null) {
         end(refusal);
-      } else if (vote.finish()) {
-        finish(vote.clientMicros(), receivedNanos);
+      } else if (header.finish()) {
+        propose();
       } else {
         grant(waitedNanos);
       }
     }
 
-    /** A rejection is final with or without the locks, so a vote that has lost stops waiting. */
-    private void onBlocked() {
-      PrimaryReply rejection = conflictIndex.findEarlyRejection(footprint);
-      if (rejection != null) {
-        reject(rejection);
-        return;
-      }
-      Refused refusal = findPermitRefusal();
-      refusal = refusal != null ? refusal : charge.startWait();
-      if (refusal != null) {
-        end(refusal);
-      } else if (!blocked) {
-        scheduleWaitExpiry(vote.commitId(), sequence, waitTimeoutNanos);
-        if (charge.hasReservedPermit()) {
-          long uploadBytes = ReceivedRequest.computeLimitedBytes(vote);
-          schedulePermitYield(vote.commitId(), sequence, uploadBytes);
-        }
-      }
-      blocked = refusal == null;
-    }
-
-    /** Returns a refusal if the holder of its locks may be waiting for its upload permit. */
-    @Nullable Refused findPermitRefusal() {
-      return charge.isOversizedWithoutReservation() && reservations.isReservedUploadWaiting()
-          ? createPermitRefusal()
-          : null;
-    }
-
-    /** Ends a vote that waits for locks. It was never proposed, so its client may repeat it. */
+    /** Ends a waiting vote. It was never proposed, so its client may repeat it. */
     void withdraw() {
-      end(new Refused(ErrorCode.VOTE_EXPIRED, "The vote was withdrawn while it waited for locks"));
+      end(new Refused(ErrorCode.VOTE_EXPIRED, "The vote was withdrawn while it waited"));
     }
 
     long getNanosSinceRenewal() {
@@ -305,15 +350,16 @@ final class Votes {
       if (rejection instanceof Conflict conflict) {
         context.counters().conflicts.increment();
         context.counters().cacheFaults.add(conflict.cacheFault() ? 1 : 0);
-        context.conflicts().recordConflict(conflict, vote.label());
+        context.conflicts().recordConflict(conflict, header.label());
       }
       if (rejection instanceof Refused refused
           && (refused.code() == ErrorCode.INVALID_REQUEST
               || refused.code() == ErrorCode.DANGLING_REFERENCE)) {
         // A deposed primary does not know the OIDs and objects that its successor has created.
+        Consumer<PrimaryReply> voteReply = reply;
         proposer.propose(
             Command.Confirm.TERM_ONLY,
-            CommitCoordinator.whenApplied(() -> reply.accept(refused), reply));
+            CommitCoordinator.whenApplied(() -> voteReply.accept(refused), voteReply));
         release();
       } else {
         end(rejection);
@@ -321,11 +367,6 @@ final class Votes {
     }
 
     private void grant(long waitedNanos) {
-      Refused overloaded = charge.findGrantRefusal();
-      if (overloaded != null) {
-        end(overloaded);
-        return;
-      }
       // Otherwise each queued vote of a client that has gone would hold the locks for a full
       // timeout in turn. A client that still waits votes again.
       if (waitedNanos > waitTimeoutNanos / 2) {
@@ -336,12 +377,15 @@ final class Votes {
                     .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos))));
         return;
       }
+      if (!suspendUnlessRefused()) {
+        return;
+      }
       stage = Stage.GRANTED;
-      charge.startGrant();
+
       long nowNanos = context.scheduler().getNanos();
       maxExpiryNanos = nowNanos + Limits.MAX_VOTE_DURATION.toNanos();
       Voted voted = restartTimeout();
-      scheduleExpiry(vote.commitId(), expiryNanos - nowNanos);
+      scheduleExpiry(header.commitId(), expiryNanos - nowNanos);
       reply.accept(voted);
     }
 
@@ -353,58 +397,61 @@ final class Votes {
       return new Voted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos));
     }
 
-    boolean leaveGranted() {
-      if (stage != Stage.GRANTED) {
-        return false;
-      }
+    void acceptFinish(long finishClientMicros, Consumer<PrimaryReply> finishReply) {
       stage = Stage.FINISHING;
-      charge.endGrant();
-      return true;
+      reply = finishReply;
+      clientMicros = finishClientMicros;
+      requestNanos = context.scheduler().getNanos();
+      admission.markLockHolder();
+      admission.resumeGranted(Objects.requireNonNull(cost).heapBytes());
     }
 
-    void finish(long clientMicros, long requestNanos) {
-      stage = Stage.FINISHING;
+    private void propose() {
+      stage = Stage.PROPOSED;
+      Footprint footprint = admission.getFootprint();
+      Vote vote = footprint.vote();
       if (footprint.loggedWrites().isEmpty()) {
-        charge.recordProposed();
         // Read checks alone change nothing, but they hold only if this is still the primary.
+        onLogged();
         proposer.propose(Command.Confirm.TERM_ONLY, this);
-      } else {
-        FlowKey flow = new FlowKey(vote.commitId().clientId(), vote.batch(), work > 1000, false);
-        charge.recordProposed();
-        proposer.proposeCommit(
-            keyPin != null || !vote.finish() ? flow.toLockHolder() : flow,
-            work,
-            vote.commitId(),
-            footprint.loggedWrites(),
-            CommitRecord.EMPTY
-                .withClientName(vote.clientName())
-                .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos))
-                .withLabel(vote.label())
-                .withMetadata(vote.metadata())
-                .withAddedReferences(vote.addedReferences()),
-            this);
+        return;
       }
+      proposer.proposeCommit(
+          admission.getFlow(),
+          Objects.requireNonNull(cost).computeWork(footprint),
+          vote.commitId(),
+          footprint.loggedWrites(),
+          CommitRecord.EMPTY
+              .withClientName(vote.clientName())
+              .withLabel(vote.label())
+              .withMetadata(vote.metadata())
+              .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos))
+              .withAddedReferences(vote.addedReferences()),
+          this);
     }
 
     @Override
-    public void onLogged() {}
+    public void onLogged() {
+      admission.recordLogged();
+      charge.recordLogged(admission.getFootprint());
+    }
 
     @Override
     public void onShed(Refused refusal) {
-      charge.recordShed();
       end(refusal);
     }
 
     @Override
     public void onApplied(long tid) {
       charge.recordApplied();
+      Footprint footprint = admission.getFootprint();
       if (footprint.loggedWrites().isEmpty()) {
         end(new Saved(context.state().get().getLastTid()));
       } else if (tid == 0) {
         end(new Refused(ErrorCode.NOT_SAVED, "The commit ID was fenced or had expired"));
       } else {
         conflictIndex.recordCommit(footprint, tid);
-        context.conflicts().recordCommit(tid, vote.label());
+        context.conflicts().recordCommit(tid, header.label());
         end(new Saved(tid));
       }
     }
@@ -419,16 +466,16 @@ final class Votes {
       release();
     }
 
+    /** The locks leave the table before their bytes are freed. */
     void release() {
-      removeCommit();
-      lockTable.release(locks);
-    }
-
-    private void removeCommit() {
-      commits.remove(vote.commitId());
-      blocked = false;
-      charge.releaseMemory();
+      stage = Stage.ENDED;
+      commits.remove(header.commitId());
+      charge.release();
       conflictIndex.getRecentKeys().unpin(keyPin);
+      if (lockRequest != null) {
+        lockTable.release(lockRequest);
+      }
+      admission.release();
     }
   }
 
@@ -442,47 +489,19 @@ final class Votes {
     context.scheduler().schedule(delayNanos, () -> expireWaitIfDue(commitId, sequence));
   }
 
-  /** A waiting vote delays later ones, so it lasts only while its client renews it. */
+  /** A waiting vote delays later ones, so it lasts only while its client renews it (F4). */
   private void expireWaitIfDue(CommitId commitId, long sequence) {
-    PendingCommit commit = findBlockedCommit(commitId, sequence);
-    if (commit == null) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit == null || commit.sequence != sequence || !commit.isUndecided()) {
       return;
     }
     long remainingNanos = waitTimeoutNanos - commit.getNanosSinceRenewal();
-    if (remainingNanos > 0) {
-      scheduleWaitExpiry(commitId, sequence, remainingNanos);
-    } else {
+    if (remainingNanos <= 0 && commit.isWaiting()) {
       commit.withdraw();
-    }
-  }
-
-  /**
-   * A vote may need locks beyond its reservation, whose holder may be waiting for its upload
-   * permit. The refusal is delayed because it also ends the priority of the vote's reserved locks.
-   */
-  private void schedulePermitYield(CommitId commitId, long sequence, long uploadBytes) {
-    context
-        .scheduler()
-        .schedule(PERMIT_YIELD_NANOS, () -> yieldPermitIfNeeded(commitId, sequence, uploadBytes));
-  }
-
-  private void yieldPermitIfNeeded(CommitId commitId, long sequence, long uploadBytes) {
-    PendingCommit commit = findBlockedCommit(commitId, sequence);
-    if (commit == null) {
-      return;
-    }
-    // A granted vote needs no upload permit, so waiting for one is not a deadlock.
-    if (reservations.hasReservedUploadBehind(uploadBytes)
-        && !lockTable.isReservingBehindGrantedVote(commit.locks)) {
-      commit.end(createPermitRefusal());
     } else {
-      schedulePermitYield(commitId, sequence, uploadBytes);
+      scheduleWaitExpiry(
+          commitId, sequence, remainingNanos > 0 ? remainingNanos : waitTimeoutNanos);
     }
-  }
-
-  private @Nullable PendingCommit findBlockedCommit(CommitId commitId, long sequence) {
-    PendingCommit commit = commits.get(commitId);
-    return commit != null && commit.sequence == sequence && commit.blocked ? commit : null;
   }
 
   private void expireIfDue(CommitId commitId) {
@@ -494,14 +513,8 @@ final class Votes {
     if (remainingNanos > 0) {
       scheduleExpiry(commitId, remainingNanos);
     } else {
-      abort(commitId);
+      commit.release();
     }
-  }
-
-  private Refused createPermitRefusal() {
-    context.counters().overloadRefusals.increment();
-    return new Refused(
-        ErrorCode.OVERLOADED, "A large commit with a reservation needs this vote's memory");
   }
 
   private Refused createExpiryRefusal() {

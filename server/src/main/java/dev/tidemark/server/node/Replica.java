@@ -1,10 +1,12 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.PeerBackedChangeLog;
@@ -85,6 +87,7 @@ public final class Replica implements AutoCloseable {
                 }
               },
               node.diskSpace(),
+              new Spool.Directory(Disk.SYSTEM, state.path()),
               node.connector(),
               node.commitScheduler(),
               createPool("load", config.get(Settings.LOAD_THREADS)),

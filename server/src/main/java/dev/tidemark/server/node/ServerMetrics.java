@@ -2,6 +2,8 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerCounters;
+import dev.tidemark.server.commit.admission.AdmissionStatistics;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.transport.tls.TlsCredentials;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -15,6 +17,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -27,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerMetrics implements AutoCloseable {
   private static final double MICROS_PER_SECOND = 1e6;
+  private static final double NANOS_PER_SECOND = 1e9;
 
-  private record Sample(ServerStatus status, ServerCounters counters, List<ClientStatus> clients) {}
+  private record Sample(
+      ServerStatus status, ServerCounters counters, Spool spool, List<ClientStatus> clients) {}
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -46,6 +51,7 @@ final class ServerMetrics implements AutoCloseable {
     sample = takeSample();
     registerStatusGauges();
     registerCounters();
+    registerFlowControlMeters();
     if (credentials != null) {
       addGauge(
           "certificate.expiry.timestamp.seconds",
@@ -72,6 +78,7 @@ final class ServerMetrics implements AutoCloseable {
     return new Sample(
         status.get(),
         core.get().getCounters(),
+        core.get().getSpool(),
         core.get().getClients().orTimeout(10, TimeUnit.SECONDS).join());
   }
 
@@ -146,6 +153,45 @@ final class ServerMetrics implements AutoCloseable {
         counters -> counters.catchUpBytes);
   }
 
+  private void registerFlowControlMeters() {
+    addGauge(
+        "commit.queue.length",
+        "Votes and reservations in the primary's queues",
+        _ -> getAdmission().queuedCount.doubleValue());
+    addTotal(
+        "commit.queue.seconds",
+        "Time that requests have spent in the primary's queues",
+        () -> getAdmission().queueNanos.get() / NANOS_PER_SECOND);
+    addTotal(
+        "commit.shed",
+        "Votes and reservations refused because they queued too long",
+        () -> getAdmission().shedCount.doubleValue());
+    addTotal(
+        "apply.busy.seconds",
+        "Time that this server has spent applying the log",
+        () -> getAdmission().applyNanos.get() / NANOS_PER_SECOND);
+    addGauge(
+        "apply.backlog.seconds",
+        "On the primary, the estimated time until the serving members have applied the log",
+        _ -> getAdmission().applyBacklogNanos.get() / NANOS_PER_SECOND);
+    addGauge(
+        "commit.pool.bytes",
+        "Heap of the commits that the primary has admitted",
+        _ -> getAdmission().poolBytes.doubleValue());
+    addGauge(
+        "spool.heap.bytes",
+        "Heap of the votes and reservations in the spool",
+        _ -> (double) sample.spool().getHeapBytes());
+    addGauge(
+        "spool.file.bytes",
+        "Disk space of the votes and reservations in the spool",
+        _ -> (double) sample.spool().getFileBytes());
+  }
+
+  private AdmissionStatistics getAdmission() {
+    return sample.counters().admission;
+  }
+
   private void addGauge(String name, String description, ToDoubleFunction<ServerStatus> value) {
     Gauge.builder("tidemark." + name, this, metrics -> value.applyAsDouble(metrics.sample.status()))
         .description(description)
@@ -154,10 +200,11 @@ final class ServerMetrics implements AutoCloseable {
 
   private void addCounter(
       String name, String description, Function<ServerCounters, LongAdder> counter) {
-    FunctionCounter.builder(
-            "tidemark." + name,
-            this,
-            metrics -> counter.apply(metrics.sample.counters()).doubleValue())
+    addTotal(name, description, () -> counter.apply(sample.counters()).doubleValue());
+  }
+
+  private void addTotal(String name, String description, DoubleSupplier total) {
+    FunctionCounter.builder("tidemark." + name, this, _ -> total.getAsDouble())
         .description(description)
         .register(registry);
   }

@@ -22,9 +22,10 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.commit.PrimaryRouter.Origin;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -58,6 +59,7 @@ final class ClientSession extends Session {
   private final SessionGroup group;
   private final ClientHandshake handshake;
   private final LoadPredictor predictor;
+  private final long uploaderId;
   private final ChangeRequests changeRequests;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
@@ -71,6 +73,7 @@ final class ClientSession extends Session {
   ClientSession(Connection connection, SessionContext context, SessionGroup group, Hello hello) {
     super(connection, context, group.jobs, MAX_OPEN_REQUESTS);
     this.group = group;
+    this.uploaderId = context.router().createUploaderId();
     this.handshake = new ClientHandshake(hello, context);
     this.predictor = new LoadPredictor(context);
     this.changeRequests =
@@ -92,6 +95,16 @@ final class ClientSession extends Session {
     }
   }
 
+  @Override
+  public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+    if (cursor == null) {
+      close(ErrorCode.MALFORMED_FRAME, "Unexpected message " + type.getSimpleName());
+      return TransferSink.DISCARD;
+    }
+    return openUpload(
+        requestId, totalBytes, Role.WRITE, uploaderId, Origin.createForClient(cursor.getSentTid()));
+  }
+
   private void onRequest(long requestId, Message message, long sentTid) {
     switch (message) {
       case Load load -> startLoad(requestId, load, sentTid);
@@ -110,15 +123,11 @@ final class ClientSession extends Session {
       case FindEpoch(long tid) ->
           connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
       case Barrier _ -> closeOnUnexpected(message);
-      case Vote vote when vote.snapshotTid() > sentTid || vote.commitId().baseTid() > sentTid ->
-          connection.send(
-              requestId,
-              new Refused(ErrorCode.INVALID_REQUEST, "The vote names a TID above " + sentTid));
       case PrimaryRequest request -> {
         boolean readOnly = request.equals(AllocateOids.QUERY);
         if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)
             && checkCapacity(requestId, request)) {
-          context.router().submit(request, openRequest(requestId));
+          context.router().submit(request, Origin.createForClient(sentTid), openRequest(requestId));
         }
       }
       default -> closeOnUnexpected(message);

@@ -7,7 +7,9 @@ import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.server.commit.PrimaryRouter.Origin;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.tls.Role;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +32,7 @@ final class ControlSession extends Session {
     switch (message) {
       case PrimaryRequest request -> {
         if (checkRole(requestId, Role.SERVER) && checkCapacity(requestId, request)) {
-          context.router().submitForwarded(request, openRequest(requestId));
+          context.router().submit(request, Origin.STANDBY, openRequest(requestId));
         }
       }
       case Load load -> {
@@ -49,6 +51,13 @@ final class ControlSession extends Session {
       case AdminRequest request -> startCommand(requestId, request);
       default -> closeOnUnexpected(message);
     }
+  }
+
+  /** Each upload has an ID of its own, since the standby has limited the share of its client. */
+  @Override
+  public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
+    return openUpload(
+        requestId, totalBytes, Role.SERVER, context.router().createUploaderId(), Origin.STANDBY);
   }
 
   private void startCommand(long requestId, AdminRequest request) {

@@ -1,12 +1,11 @@
 package dev.tidemark.server.session;
 
-import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Goodbye;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.protocol.stream.ReassemblingSink;
 import dev.tidemark.protocol.stream.TransferSink;
+import dev.tidemark.server.commit.PrimaryRouter.Origin;
 import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -66,8 +65,12 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
 
   /** Returns whether another request may be opened, and refuses it if not. */
   final boolean checkCapacity(long requestId, Message request) {
-    int limit =
-        request instanceof Message.Bulk ? maxOpenRequests : SMALL_REQUEST_FACTOR * maxOpenRequests;
+    return checkOpenRequests(
+        requestId,
+        request instanceof Message.Bulk ? maxOpenRequests : SMALL_REQUEST_FACTOR * maxOpenRequests);
+  }
+
+  private boolean checkOpenRequests(long requestId, int limit) {
     boolean available = openRequestCount + heldReplyCount < limit;
     if (!available) {
       connection.send(
@@ -87,21 +90,11 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
     return closed;
   }
 
-  @Override
-  public final TransferSink openSink(
-      long requestId, Class<? extends Message> type, int totalBytes) {
-    long maxBytes = HeapShare.UPLOADS.getBytes(context.settings().heapBytes());
-    if (totalBytes > maxBytes) {
-      connection.send(
-          requestId,
-          new Refused(
-              ErrorCode.INVALID_REQUEST,
-              "The request has %s bytes; this server's heap allows %s"
-                  .formatted(totalBytes, maxBytes)));
-      return TransferSink.DISCARD;
-    }
-    return checkRole(requestId, Role.WRITE)
-        ? new ReassemblingSink(message -> onMessage(requestId, message))
+  /** Passes an upload to the primary, if the remote end has {@code role} and may open a request. */
+  final TransferSink openUpload(
+      long requestId, int totalBytes, Role role, long uploaderId, Origin origin) {
+    return checkRole(requestId, role) && checkOpenRequests(requestId, maxOpenRequests)
+        ? context.router().openUpload(uploaderId, totalBytes, origin, openRequest(requestId))
         : TransferSink.DISCARD;
   }
 

@@ -161,7 +161,8 @@ public final class SessionGroup {
 
   /** A client that has no other server stays, and is served as well as this server can. */
   private void adviseIfDegraded(Connection connection) {
-    if (context.environment().log().isDegraded() && connection.isWritable(Lane.ORDERED)) {
+    if ((context.environment().log().isDegraded() || context.router().isSpoolDiskFull())
+        && connection.isWritable(Lane.ORDERED)) {
       connection.send(0, new Message.Degraded());
       connection.flush();
     }

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LockTableTest {
   private record Holder(long ticket, long[] exclusiveOids, long[] sharedOids) {
@@ -24,8 +25,9 @@ class LockTableTest {
     }
   }
 
-  @Test
-  void grantsExactlyTheReservationsThatConflictWithNoEarlierOne() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5})
+  void grantsExactlyTheReservationsThatConflictWithNoEarlierOne(double packedShare) {
     SplittableRandom random = new SplittableRandom(1);
     LockTable table = new LockTable();
     Map<Holder, LockTable.Request> requests = new LinkedHashMap<>();
@@ -39,9 +41,10 @@ class LockTableTest {
                 step,
                 Arrays.stream(oids, 0, split).sorted().toArray(),
                 Arrays.stream(oids, split, oids.length).sorted().toArray());
+        LockSet locks = new LockSet(holder.exclusiveOids(), holder.sharedOids(), List.of());
         LockTable.Request request =
             new LockTable.Request(
-                new LockSet(holder.exclusiveOids(), holder.sharedOids(), List.of()),
+                random.nextDouble() < packedShare ? locks.toPackedLocks() : locks,
                 true,
                 () -> granted.add(holder),
                 () -> {});

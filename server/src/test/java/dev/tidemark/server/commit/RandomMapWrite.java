@@ -26,8 +26,9 @@ record RandomMapWrite(MapFootprint footprint, BitSet puts, BitSet additions, Bit
       int key = random.nextInt(KEY_COUNT);
       switch (random.nextInt(4)) {
         case 0 -> {
-          int endKey = key + random.nextInt(1, 4);
-          changes.checkCurrent(new KeyInterval(toKey(key), toKey(endKey)));
+          boolean unbounded = random.nextInt(20) == 0;
+          int endKey = unbounded ? 2 * KEY_COUNT : key + random.nextInt(1, 4);
+          changes.checkCurrent(new KeyInterval(toKey(key), unbounded ? null : toKey(endKey)));
           checks.set(key, endKey);
         }
         case 1 -> {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Keys, ranges and whole maps in the {@link LockTable}. */
 class RangeLocksTest {
@@ -17,10 +17,12 @@ class RangeLocksTest {
     final LockTable.Request request;
     boolean granted;
 
-    Holder(RandomMapWrite write, boolean reserving) {
+    Holder(RandomMapWrite write, boolean reserving, boolean packed) {
       this.write = write;
       LockSet locks = LockSet.createFromOids(NONE, NONE, NONE, NONE, List.of(write.footprint()));
-      this.request = new LockTable.Request(locks, reserving, () -> granted = true, () -> {});
+      this.request =
+          new LockTable.Request(
+              packed ? locks.toPackedLocks() : locks, reserving, () -> granted = true, () -> {});
     }
 
     boolean excludes(Holder other) {
@@ -30,14 +32,16 @@ class RangeLocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void holdersAreCompatibleAndNobodyWaitsWithoutAReason(boolean reserving) {
+  @CsvSource({"false, 0", "true, 0", "false, 0.5", "true, 0.5", "true, 1"})
+  void holdersAreCompatibleAndNobodyWaitsWithoutAReason(boolean reserving, double packedShare) {
     SplittableRandom random = new SplittableRandom(1);
     LockTable table = new LockTable();
     List<Holder> holders = new ArrayList<>();
     for (int step = 0; step < 30_000; step++) {
       if (random.nextInt(16) >= holders.size()) {
-        holders.add(new Holder(RandomMapWrite.create(random), reserving));
+        holders.add(
+            new Holder(
+                RandomMapWrite.create(random), reserving, random.nextDouble() < packedShare));
         table.acquire(holders.getLast().request);
       } else if (reserving || random.nextBoolean()) {
         table.release(holders.remove(random.nextInt(holders.size())).request);

@@ -9,6 +9,8 @@ public enum Coverage {
   BLOCKED_SOCKET,
   EXHAUSTED_CREDIT,
   SCARCE_WINDOWS,
+  /** A vote or reservation waited in a file. */
+  SPOOL_FILE,
   UPLOAD,
   OBJECT_IN_PARTS,
   BATCH_IN_PARTS,

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.stream.WindowPool;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,6 +72,16 @@ final class FlowMonitor {
   }
 
   private void checkPeakMemory(ServerIncarnation server) {
+    long poolBytes = HeapShare.COMMITS.getBytes(cluster.settings.heapBytes());
+    long peakPoolBytes = server.getCore().getCounters().admission.peakPoolBytes.get();
+    simulator.check(
+        peakPoolBytes <= poolBytes,
+        () ->
+            "%s has held %s bytes for commits, in a pool of %s"
+                .formatted(server.process.name, peakPoolBytes, poolBytes));
+    if (server.getCore().getSpool().getFileBytes() > 0) {
+      simulator.count(Coverage.SPOOL_FILE);
+    }
     WindowPool pool = server.windowPool;
     if (pool.isScarce()) {
       simulator.count(Coverage.SCARCE_WINDOWS);

@@ -110,7 +110,9 @@ record Scenario(
         defaults.minFreeBytes(),
         random.choose(40, 200, 4096),
         random.choose(150, 100_000),
-        defaults.heapBytes());
+        // In the smaller heaps, some or all votes go through the spool's files, and wait for the
+        // pool.
+        random.nextInt(2) == 0 ? defaults.heapBytes() : random.choose(256 << 10, 2 << 20));
   }
 
   SessionOptions createSessionOptions(String name, List<String> servers, SeededRandom random) {

@@ -1,6 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -12,11 +13,13 @@ import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.replication.microraft.ReplicationEnvironment;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.ServerEnvironment;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +79,11 @@ final class ServerIncarnation implements LogListener {
 
   /** Returns the memory that requests and connections hold. */
   long getHeldBytes() {
-    return windowPool.getUsedBytes() + core.getReadBytesInFlight();
+    return windowPool.getUsedBytes()
+        + core.getReadBytesInFlight()
+        + core.getCounters().admission.poolBytes.get()
+        + core.getSpool().getHeapBytes()
+        + core.getSpool().getFileBytes();
   }
 
   ServerCore getCore() {
@@ -250,6 +257,7 @@ final class ServerIncarnation implements LogListener {
           }
         },
         disk::getSpace,
+        new Spool.Directory(new MemoryDisk(0), Path.of("/")),
         cluster.network::connect,
         process.createThread(),
         process.createThreadPool(3),

@@ -18,4 +18,16 @@ public final class AdmissionStatistics {
 
   /** On the primary, the estimated time until the pacing members have applied the log. */
   public final AtomicLong applyBacklogNanos = new AtomicLong();
+
+  /** The heap that the primary's active requests hold now. */
+  public final AtomicLong poolBytes = new AtomicLong();
+
+  public final AtomicLong peakPoolBytes = new AtomicLong();
+
+  void recordPoolBytes(long addedBytes) {
+    long usedBytes = poolBytes.addAndGet(addedBytes);
+    if (usedBytes > peakPoolBytes.get()) {
+      peakPoolBytes.set(usedBytes);
+    }
+  }
 }

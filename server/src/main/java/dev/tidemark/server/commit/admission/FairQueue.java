@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * with waiting items get equal amounts of work. The commit scheduler owns it.
  *
  * <p>A long wait alone is no overload: a job waits behind its own commits, and everyone waits
- * during an election or a very large commit. So a wait counts only while items are being served,
- * and items are shed only while many flows wait (journal/commit-admission.md).
+ * during an election or a very large commit. So waits are measured by a {@link ServiceClock}, and
+ * items are shed only while many flows wait (journal/commit-admission.md).
  *
  * @param <T> the items
  * @param <S> the owner's state for each flow
@@ -36,9 +36,6 @@ final class FairQueue<T, S> {
 
   /** An expensive item may wait for about 128 of its kind, since it is expensive to send again. */
   private static final long WAIT_NANOS_PER_WORK = 128_000;
-
-  /** The most that one pause between two served items adds to the waits. */
-  private static final long MAX_COUNTED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long IDLE_FLOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -62,6 +59,10 @@ final class FairQueue<T, S> {
       this.state = state;
     }
 
+    boolean isSuspended() {
+      return suspended;
+    }
+
     T getFirstItem() {
       return items.getFirst().value();
     }
@@ -76,20 +77,17 @@ final class FairQueue<T, S> {
               .thenComparingLong(flow -> flow.arrivalIndex));
 
   private final Scheduler scheduler;
+  private final ServiceClock serviceClock;
   private final AdmissionStatistics statistics;
   private final Supplier<S> stateFactory;
   private final BiConsumer<T, Refused> onShed;
   private long virtualTime;
   private long arrivalCount;
-  private long lastServiceNanos;
-
-  /** A clock that runs only while items are being served. */
-  private long serviceNanos;
-
   private boolean checkScheduled;
 
   FairQueue(
       Scheduler scheduler,
+      ServiceClock serviceClock,
       AdmissionStatistics statistics,
       Supplier<S> stateFactory,
       BiConsumer<T, Refused> onShed) {
@@ -97,7 +95,7 @@ final class FairQueue<T, S> {
     this.statistics = statistics;
     this.stateFactory = stateFactory;
     this.onShed = onShed;
-    this.lastServiceNanos = scheduler.getNanos();
+    this.serviceClock = serviceClock;
   }
 
   Flow<T, S> addItem(FlowKey key, long work, T value, long nowNanos) {
@@ -107,7 +105,7 @@ final class FairQueue<T, S> {
       flows.put(key, flow);
     }
     flow.lastUseNanos = nowNanos;
-    flow.items.add(new Item<>(value, work, nowNanos, serviceNanos));
+    flow.items.add(new Item<>(value, work, nowNanos, serviceClock.getElapsedNanos()));
     statistics.queuedCount.incrementAndGet();
     if (flow.items.size() == 1) {
       markReady(flow);
@@ -124,6 +122,10 @@ final class FairQueue<T, S> {
     return readyFlows;
   }
 
+  int getReadyFlowCount() {
+    return readyFlows.size();
+  }
+
   boolean hasReadyFlow() {
     return !readyFlows.isEmpty();
   }
@@ -136,8 +138,7 @@ final class FairQueue<T, S> {
     flow.finishTag = virtualTime + item.work();
     flow.lastUseNanos = nowNanos;
     markReady(flow);
-    serviceNanos += Math.min(nowNanos - lastServiceNanos, MAX_COUNTED_PAUSE_NANOS);
-    lastServiceNanos = nowNanos;
+    serviceClock.recordService(nowNanos);
     statistics.queuedCount.decrementAndGet();
     statistics.queueNanos.addAndGet(nowNanos - item.enqueueNanos());
     return item.value();
@@ -239,6 +240,8 @@ final class FairQueue<T, S> {
   }
 
   private long getServiceWaitNanos(Flow<T, S> flow) {
-    return flow.items.isEmpty() ? 0 : serviceNanos - flow.items.getFirst().enqueueServiceNanos();
+    return flow.items.isEmpty()
+        ? 0
+        : serviceClock.getElapsedNanos() - flow.items.getFirst().enqueueServiceNanos();
   }
 }

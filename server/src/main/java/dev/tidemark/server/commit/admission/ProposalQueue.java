@@ -33,6 +33,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private static final int BATCH_SHARE_DIVISOR = 4;
 
   private static final long BATCH_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_UNSATURATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MIN_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** What the queue must know of a commit. */
@@ -53,6 +54,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     }
   }
 
+  final ServiceClock serviceClock;
   private final FairQueue<T, Usage> queue;
   private final ApplyWindow window;
   private final AdmissionStatistics statistics;
@@ -67,8 +69,10 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
       AdmissionStatistics statistics,
       BiConsumer<T, Refused> onShed) {
     long nowNanos = scheduler.getNanos();
+    this.serviceClock = new ServiceClock(nowNanos);
     this.queue =
-        new FairQueue<>(scheduler, statistics, () -> new Usage(scheduler.getNanos()), onShed);
+        new FairQueue<>(
+            scheduler, serviceClock, statistics, () -> new Usage(scheduler.getNanos()), onShed);
     this.window = new ApplyWindow(term, primaryId, nowNanos);
     this.statistics = statistics;
     this.nextBatchNanos = nowNanos;
@@ -139,12 +143,14 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     return queue.removeAllItems();
   }
 
-  long estimateNanos(long work) {
-    return window.estimateNanos(work);
-  }
-
-  long getWaitNanos(FlowKey key, long nowNanos) {
-    return queue.getWaitNanos(key, nowNanos);
+  /**
+   * Returns whether a flow has enough on its way to the log with {@code pendingWork}: its share of
+   * a full backlog, or a commit that already waits here.
+   */
+  boolean isSaturatedBy(FlowKey key, long pendingWork, long nowNanos) {
+    return window.estimateNanos(pendingWork) * Math.max(1, queue.getReadyFlowCount())
+            > MAX_BACKLOG_NANOS
+        || queue.getWaitNanos(key, nowNanos) > MAX_UNSATURATED_WAIT_NANOS;
   }
 
   /** While a member is late, estimates may be far too low, which matters for larger commits. */

@@ -18,7 +18,7 @@ class FairQueueTest {
   private final AdmissionStatistics statistics = new AdmissionStatistics();
   private final List<Request> shedRequests = new ArrayList<>();
   private final FairQueue<Request, String> queue =
-      new FairQueue<>(scheduler, statistics, () -> "", this::recordShed);
+      new FairQueue<>(scheduler, new ServiceClock(0), statistics, () -> "", this::recordShed);
   private long maxWaitNanos;
   private long requestCount;
 

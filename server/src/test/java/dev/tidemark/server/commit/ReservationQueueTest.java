@@ -2,9 +2,6 @@ package dev.tidemark.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.base.concurrent.Scheduler;
-import dev.tidemark.protocol.Message.Reserve;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -14,19 +11,12 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class ReservationsTest {
+/** The queue of reservations, in front of a {@link LockTable}. */
+class ReservationQueueTest {
   private final LockTable lockTable = new LockTable();
-  private final RecentKeys recentKeys = new RecentKeys(0, 1 << 20);
-  private final Reservations reservations =
-      new Reservations(
-          lockTable,
-          recentKeys,
-          new CommitMemory(1L << 30),
-          new StoppedScheduler(),
-          Duration.ofSeconds(1),
-          () -> 1,
-          _ -> 0);
+  private final ReservationQueue<Long> queue = new ReservationQueue<>(this::acquireLocks);
   private final Map<Long, long[]> pendingOidsById = new LinkedHashMap<>();
+  private final Map<Long, LockTable.Request> lockRequestsById = new LinkedHashMap<>();
   private final List<Long> holderIds = new ArrayList<>();
 
   @Test
@@ -68,49 +58,23 @@ class ReservationsTest {
     assertThat(holderIds).containsExactly(largeId);
   }
 
-  @Test
-  void reservationThatIsConsumedWhileItWaitsPinsNoKeys() {
-    LockTable.Request holder =
-        new LockTable.Request(createLocks(7).lockSet(), false, () -> {}, () -> {});
-    lockTable.acquire(holder);
-    reserve(1, 7);
-    Reservations.Consumed consumed = reservations.consume(1);
-    lockTable.release(holder);
-    recentKeys.unpin(consumed.keyPin());
-
-    recentKeys.recordEveryKey(2, 7);
-    recentKeys.recordEveryKey(3, 7);
-
-    assertThat(recentKeys.getFloorTid()).isEqualTo(2);
-  }
-
   private void reserve(long id, long... oids) {
     pendingOidsById.put(id, oids);
-    reservations.reserve(new Reserve(id, oids), createLocks(oids), _ -> holderIds.add(id));
+    queue.add(id, oids);
   }
 
-  private static ReservedLocks createLocks(long... oids) {
-    return new ReservedLocks(new LockSet(oids, new long[0], List.of()), 0);
+  private void acquireLocks(Long id) {
+    LockSet locks = new LockSet(pendingOidsById.get(id), new long[0], List.of());
+    lockRequestsById.put(id, new LockTable.Request(locks, true, () -> holderIds.add(id), () -> {}));
+    lockTable.acquire(lockRequestsById.get(id));
   }
 
   private void release(Long id) {
-    reservations.reserve(Reserve.createRelease(id), createLocks(), _ -> {});
+    queue.remove(id);
+    if (lockRequestsById.containsKey(id)) {
+      lockTable.release(lockRequestsById.remove(id));
+    }
     pendingOidsById.remove(id);
     holderIds.remove(id);
-  }
-
-  private static final class StoppedScheduler implements Scheduler {
-    @Override
-    public long getNanos() {
-      return 0;
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
-
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
   }
 }

@@ -1,0 +1,239 @@
+package dev.tidemark.server.commit.spool;
+
+import dev.tidemark.base.Units;
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DiskFile;
+import dev.tidemark.base.io.DurableFiles;
+import dev.tidemark.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * Where votes and reservations stay while they wait for anything (F1): in a bounded part of the
+ * heap, and beyond that in unlinked files. Nobody waits for the spool; a request that does not fit
+ * is refused. Requests that wait for locks or for their clients get at most half of the files, so
+ * the votes that they wait for find room. Thread-safe.
+ */
+public final class Spool {
+  private static final long MAX_FILE_BYTES = 4L << 30;
+
+  /** Each file has a mapping, of which Linux allows a process 65,530. */
+  private static final int MAX_FILE_COUNT = 4096;
+
+  /** What a request in a file retains in the heap. */
+  private static final int HEAP_BYTES_PER_FILE = 4096;
+
+  /** The files leave two thirds of the available disk space to the commits themselves. */
+  private static final int DISK_SHARE_DIVISOR = 3;
+
+  private static final String FILE_NAME = "spool" + DurableFiles.TEMPORARY_SUFFIX;
+
+  /** Where the files are created. Each has a name there only for a moment. */
+  public record Directory(Disk disk, Path path) {}
+
+  private final Directory directory;
+  private final long heapCapacityBytes;
+  private final int maxFileCount;
+  private final LongSupplier freeDiskBytes;
+  private final long minFreeDiskBytes;
+  private final Object creationLock = new Object();
+  private final SharedLimit heapBytes = new SharedLimit();
+  private final SharedLimit fileBytes = new SharedLimit();
+  private final SharedLimit fileCount = new SharedLimit();
+  private final Set<FileBuffer> unclosedFiles = new LinkedHashSet<>();
+  private final Executor diskExecutor;
+  private long unwrittenBytes;
+  private long waitingFileBytes;
+  private int waitingFileCount;
+  private long peakHeapBytes;
+
+  public Spool(
+      Directory directory,
+      long heapCapacityBytes,
+      LongSupplier freeDiskBytes,
+      long minFreeDiskBytes,
+      Executor diskExecutor) {
+    this.diskExecutor = diskExecutor;
+    this.directory = directory;
+    this.heapCapacityBytes = heapCapacityBytes;
+    this.maxFileCount = Math.clamp(heapCapacityBytes / 4 / HEAP_BYTES_PER_FILE, 64, MAX_FILE_COUNT);
+    this.freeDiskBytes = freeDiskBytes;
+    this.minFreeDiskBytes = minFreeDiskBytes;
+  }
+
+  /** Charges {@code sizeBytes} of heap if that is small and within the owner's share. */
+  public synchronized boolean tryChargeHeap(long ownerId, long sizeBytes) {
+    boolean fits =
+        sizeBytes <= heapCapacityBytes / 16
+            && heapBytes.hasRoom(ownerId, sizeBytes, heapCapacityBytes / 8 * 5);
+    if (fits) {
+      addHeapBytes(ownerId, sizeBytes);
+    }
+    return fits;
+  }
+
+  /** Charges the heap of a small message until it is written to a file. */
+  public synchronized void chargeUnwrittenMessage(long ownerId, long sizeBytes)
+      throws SpoolException {
+    if (heapBytes.getUsedAmount() + sizeBytes > heapCapacityBytes / 4 * 3) {
+      throw createFullException();
+    }
+    addHeapBytes(ownerId, sizeBytes);
+  }
+
+  public synchronized void releaseHeap(long ownerId, long sizeBytes) {
+    heapBytes.addAmount(ownerId, -sizeBytes);
+  }
+
+  /** Returns an empty buffer, without any I/O. */
+  public SpoolBuffer allocateBuffer(long ownerId, int sizeBytes) throws SpoolException {
+    return tryChargeHeap(ownerId, HeapBuffer.computeHeapBytes(sizeBytes))
+        ? new HeapBuffer(this, ownerId, sizeBytes)
+        : allocateFile(ownerId, sizeBytes);
+  }
+
+  /** Returns a sealed buffer with {@code content}. It may wait for the disk. */
+  public SpoolBuffer storeBytes(long ownerId, byte[] content) throws SpoolException {
+    SpoolBuffer buffer = allocateBuffer(ownerId, content.length);
+    try {
+      buffer.writeBytes(0, content);
+      buffer.seal();
+      return buffer;
+    } catch (SpoolException e) {
+      buffer.release();
+      throw e;
+    }
+  }
+
+  /** Returns the disk space that is allocated, but not yet missing from the free space. */
+  public synchronized long getUnwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  public synchronized long getFileBytes() {
+    return fileBytes.getUsedAmount();
+  }
+
+  public synchronized long getHeapBytes() {
+    return heapBytes.getUsedAmount() + HEAP_BYTES_PER_FILE * fileCount.getUsedAmount();
+  }
+
+  public synchronized long getPeakHeapBytes() {
+    return peakHeapBytes;
+  }
+
+  /** Frees the files, including those of tasks that a stopped server no longer runs. */
+  public void close() {
+    List<FileBuffer> openFiles;
+    synchronized (this) {
+      openFiles = List.copyOf(unclosedFiles);
+    }
+    openFiles.forEach(FileBuffer::closeFile);
+  }
+
+  /** Returns a new file that has no name. */
+  DiskFile createFile() throws IOException {
+    Path path = directory.path().resolve(FILE_NAME);
+    synchronized (creationLock) {
+      DiskFile file = directory.disk().openFile(path, Disk.OpenFlag.WRITE, Disk.OpenFlag.CREATE);
+      try {
+        directory.disk().deleteFile(path);
+        return file;
+      } catch (IOException e) {
+        file.close();
+        throw e;
+      }
+    }
+  }
+
+  /** Runs {@code task}, which may wait for the disk, on another thread. */
+  void executeOnDiskThread(Runnable task) {
+    diskExecutor.execute(task);
+  }
+
+  synchronized void recordClosed(FileBuffer file) {
+    unclosedFiles.remove(file);
+  }
+
+  synchronized void recordSealed(FileBuffer file) {
+    unwrittenBytes -= file.unwritten ? file.sizeBytes : 0;
+    file.unwritten = false;
+  }
+
+  synchronized void markWaiting(FileBuffer file) throws SpoolException {
+    if (file.waiting) {
+      return;
+    }
+    // A vote has two files, and may always wait alone.
+    if (waitingFileCount >= 2
+        && (waitingFileCount >= maxFileCount / 2
+            || waitingFileBytes + file.sizeBytes > getFileCapacityBytes() / 2)) {
+      throw createFullException();
+    }
+    file.waiting = true;
+    waitingFileCount++;
+    waitingFileBytes += file.sizeBytes;
+  }
+
+  synchronized void releaseFile(FileBuffer file) {
+    recordSealed(file);
+    fileBytes.addAmount(file.ownerId, -file.sizeBytes);
+    fileCount.addAmount(file.ownerId, -1);
+    if (file.waiting) {
+      waitingFileCount--;
+      waitingFileBytes -= file.sizeBytes;
+    }
+  }
+
+  private synchronized SpoolBuffer allocateFile(long ownerId, int sizeBytes) throws SpoolException {
+    long freeBytes = freeDiskBytes.getAsLong() - unwrittenBytes;
+    // A vote and its locks may use the margin: whether a commit fits is for the majority to decide.
+    boolean hasRoom =
+        fileCount.getUsedAmount() < 2
+            ? sizeBytes <= freeBytes - minFreeDiskBytes / 2
+            : fileCount.hasRoom(ownerId, 1, maxFileCount)
+                && fileBytes.hasRoom(ownerId, sizeBytes, getFileCapacityBytes());
+    if (!hasRoom && fileCount.getUsedAmount() == 0) {
+      throw new SpoolException(
+          ErrorCode.DISK_FULL,
+          "The server's disk has %s free, which is too little to receive a request of %s"
+              .formatted(Units.formatBytes(freeBytes), Units.formatBytes(sizeBytes)));
+    }
+    if (!hasRoom) {
+      throw createFullException();
+    }
+    FileBuffer file = new FileBuffer(this, ownerId, sizeBytes);
+    unclosedFiles.add(file);
+    fileBytes.addAmount(ownerId, sizeBytes);
+    fileCount.addAmount(ownerId, 1);
+    unwrittenBytes += sizeBytes;
+    peakHeapBytes = Math.max(peakHeapBytes, getHeapBytes());
+    return file;
+  }
+
+  private long getFileCapacityBytes() {
+    long writtenBytes = fileBytes.getUsedAmount() - unwrittenBytes;
+    long availableBytes = freeDiskBytes.getAsLong() + writtenBytes - minFreeDiskBytes;
+    return Math.min(MAX_FILE_BYTES, availableBytes / DISK_SHARE_DIVISOR);
+  }
+
+  private void addHeapBytes(long ownerId, long sizeBytes) {
+    heapBytes.addAmount(ownerId, sizeBytes);
+    peakHeapBytes = Math.max(peakHeapBytes, getHeapBytes());
+  }
+
+  private SpoolException createFullException() {
+    return new SpoolException(
+        ErrorCode.OVERLOADED,
+        "The server's spool is full: waiting requests take %s of heap, and %s in %s files"
+            .formatted(
+                Units.formatBytes(getHeapBytes()),
+                Units.formatBytes(getFileBytes()),
+                fileCount.getUsedAmount()));
+  }
+}

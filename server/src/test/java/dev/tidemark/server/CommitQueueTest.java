@@ -1,0 +1,200 @@
+package dev.tidemark.server;
+
+import static dev.tidemark.server.CommitAdmissionTest.createObject;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Abort;
+import dev.tidemark.protocol.Message.AllocateOids;
+import dev.tidemark.protocol.Message.Finish;
+import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.Member;
+import dev.tidemark.storage.ChangeSet;
+import dev.tidemark.storage.ForwardingObjectStore;
+import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the primary does with more commits than it can apply (F2 to F4). */
+class CommitQueueTest {
+  private static final int MIB = 1 << 20;
+  private static final int JOB_COMMIT_COUNT = 30;
+  private static final int JOB_OBJECT_COUNT = 5_000;
+  private static final long EDITED_OID = 999_999;
+
+  /** A commit that has been sent. */
+  private record Request(ScriptedServer.Client client, Vote vote, long requestId) {
+    Request(ScriptedServer.Client client, Vote vote) {
+      this(client, vote, client.submit(vote));
+    }
+
+    Message getReply() {
+      return client.getReply(requestId);
+    }
+
+    boolean hasRefusal(ErrorCode code) {
+      return getReply() instanceof Refused refused && refused.code() == code;
+    }
+  }
+
+  private final ObjectStore slowStore =
+      new ForwardingObjectStore(new MemoryObjectStore()) {
+        @Override
+        public void apply(ChangeSet changes) {
+          server.scheduler.consumeTime(applyDuration);
+          super.apply(changes);
+        }
+      };
+  private Duration applyDuration = Duration.ZERO;
+  private final ScriptedServer server = new ScriptedServer(256 * MIB, MIB, slowStore);
+  private final ScriptedServer.Client job = server.connect();
+  private final ScriptedServer.Client editor = server.connect();
+
+  @BeforeEach
+  void allocateOids() {
+    job.call(new AllocateOids(1_000_000, 0));
+  }
+
+  @AfterEach
+  void checkMemory() {
+    server.checkCommitMemory();
+  }
+
+  @Test
+  void editsAndBarriersPassTheBacklogOfAJob() {
+    List<Request> backlog = submitJob();
+    Request edit = new Request(editor, editor.createCommit(createObject(EDITED_OID, 1)));
+    List<Long> savedCountsAtPongs = new ArrayList<>();
+    editor.onPong = () -> savedCountsAtPongs.add(countSaved(backlog));
+    editor.submit(new Message.Ping(0, editor.watermark, Long.MAX_VALUE, true));
+
+    server.commitUntil(() -> edit.getReply() != null && !savedCountsAtPongs.isEmpty());
+
+    assertThat(edit.getReply()).isInstanceOf(Saved.class);
+    assertThat(countSaved(backlog)).isLessThan(5);
+    resumeCommits();
+    assertThat(countSaved(backlog)).isEqualTo(JOB_COMMIT_COUNT);
+  }
+
+  @Test
+  void backlogOfAJobHoldsNoLocks() {
+    Request last = submitJob().getLast();
+    Write write = createObject(last.vote().writes().getFirst().oid(), 1);
+
+    assertThat(editor.call(editor.createVote(false, 0, new long[0], write)))
+        .isInstanceOf(Message.Voted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "query", "silence"})
+  void queuedCommitWhoseCallerHasGivenUpIsDropped(String sign) {
+    Request last = submitJob().getLast();
+    switch (sign) {
+      case "abort" -> job.submit(new Abort(last.vote().commitId()));
+      case "query" -> job.submit(new QueryOutcome(last.vote().commitId()));
+      default -> server.scheduler.runFor(Duration.ofMillis(2_100));
+    }
+    resumeCommits();
+
+    assertThat(server.store.getCurrentTid(last.vote().writes().getFirst().oid())).isZero();
+    assertThat(last.getReply()).isNotInstanceOf(Saved.class);
+  }
+
+  @Test
+  void newTermRefusesEveryQueuedRequestAndFreesItsMemory() {
+    Vote granted = editor.createVote(false, 0, new long[0], createObject(EDITED_OID, 30 * MIB));
+    editor.call(granted);
+    List<Request> backlog = submitJob();
+    Request large = new Request(job, job.createCommit(createObject(EDITED_OID - 1, 30 * MIB)));
+    long finishId = editor.submit(new Finish(granted.commitId(), 0));
+
+    server.startNextTerm();
+    resumeCommits();
+
+    assertThat(backlog).allMatch(request -> request.getReply() != null);
+    assertThat(backlog.getLast().hasRefusal(ErrorCode.UNAVAILABLE)).isTrue();
+    assertThat(large.hasRefusal(ErrorCode.UNAVAILABLE)).isTrue();
+    assertThat(editor.getReply(finishId)).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void overloadShedsCommitsThatAreThenNotSaved() {
+    List<ScriptedServer.Client> clients = Stream.generate(server::connect).limit(20).toList();
+    applyDuration = Duration.ofMillis(2);
+    editor.submit(editor.createCommit(createObject(EDITED_OID, 1)));
+    resumeCommits();
+    List<Request> requests = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      for (ScriptedServer.Client client : clients) {
+        Vote vote = client.createCommit(createObject(requests.size() + 1, 1));
+        requests.add(new Request(client, vote, client.deliver(vote)));
+      }
+    }
+    server.scheduler.runFor(Duration.ofMillis(1_900));
+
+    assertThat(countSaved(requests)).isBetween(200L, 900L);
+    for (Request request : requests) {
+      boolean isStored = server.store.getCurrentTid(request.vote().writes().getFirst().oid()) > 0;
+      assertThat(
+              isStored
+                  ? request.getReply() instanceof Saved
+                  : request.hasRefusal(ErrorCode.QUEUE_TIMEOUT))
+          .as("reply %s", request.getReply())
+          .isTrue();
+    }
+    applyDuration = Duration.ZERO;
+    assertThat(editor.commit(createObject(EDITED_OID, 1))).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullDiskOfOneMemberSendsLargeCommitsToTheOthers(boolean replicated) {
+    if (replicated) {
+      server.members.add(new Member(1, "client-1", "peer-1", false));
+    }
+    server.freeBytes = MIB;
+
+    Request large = new Request(job, job.createCommit(createObject(1, 2 * MIB)));
+    server.scheduler.runFor(Duration.ofMillis(200));
+
+    assertThat(large.hasRefusal(replicated ? ErrorCode.UNAVAILABLE : ErrorCode.DISK_FULL)).isTrue();
+    assertThat(job.received).contains(new Message.Degraded());
+  }
+
+  /** The log stops, and a client submits commits of about 15 ms each. */
+  private List<Request> submitJob() {
+    server.setCommitting(false);
+    List<Request> requests = new ArrayList<>();
+    for (long index = 0; index < JOB_COMMIT_COUNT; index++) {
+      Write[] writes =
+          LongStream.rangeClosed(index * JOB_OBJECT_COUNT + 1, (index + 1) * JOB_OBJECT_COUNT)
+              .mapToObj(oid -> createObject(oid, 1))
+              .toArray(Write[]::new);
+      requests.add(new Request(job, job.createCommit(writes)));
+    }
+    return requests;
+  }
+
+  private void resumeCommits() {
+    server.setCommitting(true);
+    server.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private static long countSaved(List<Request> requests) {
+    return requests.stream().filter(request -> request.getReply() instanceof Saved).count();
+  }
+}
