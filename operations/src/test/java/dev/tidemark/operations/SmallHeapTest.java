@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,32 @@ class SmallHeapTest {
         client.begin().store(firstOid + index, new byte[index < 560 ? 10 : 8 << 20]).commit();
       }
       assertThat(runCommand("export", server)).contains("Exported 600 objects");
+    }
+  }
+
+  @Test
+  void backupReadsLargeObjectsInPartsAndRestoreHasEachVersion() throws Exception {
+    byte[][] versions = {new byte[5 << 20], new byte[(4 << 20) - 6]};
+    long[] tids = new long[versions.length];
+    Path restored = directory.resolve("restored");
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      runCommand("backup", server);
+      for (int index = 0; index < versions.length; index++) {
+        new SplittableRandom(index).nextBytes(versions[index]);
+        tids[index] = client.begin().store(TidemarkClient.ROOT_OID, versions[index]).commit();
+      }
+      runCommand("backup", server);
+    }
+    runCommand("restore", "--input=" + directory.resolve("backup"), "--directory=" + restored);
+
+    try (EmbeddedServer server = EmbeddedServer.start(restored, Map.of())) {
+      for (int index = 0; index < versions.length; index++) {
+        var version =
+            server.getServer().getReplica().getStore().load(TidemarkClient.ROOT_OID, tids[index]);
+        assertThat(Envelope.getData(Objects.requireNonNull(version.envelope())))
+            .isEqualTo(versions[index]);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,25 @@ class CompressionTest {
       } else {
         assertThat(Envelope.getData(expanded)).isEqualTo(data);
       }
+    }
+  }
+
+  @Test
+  void checksumOfEitherFormIsRecognizedWithoutExpanding() {
+    Random random = new Random(1);
+    for (int literalBytes : new int[] {0, 5, 20, 300, 5000}) {
+      byte[] data = new byte[50_000];
+      for (int index = 0; index < literalBytes; index++) {
+        data[index] = (byte) random.nextInt();
+      }
+      byte[] plain = Envelope.encode(data, new long[0]);
+      byte[] compressed = Compression.compress(plain);
+      byte[] prefix = Arrays.copyOf(compressed, 64);
+
+      assertThat(Compression.mayHaveChecksum(prefix, Envelope.getChecksum(plain))).isTrue();
+      assertThat(Compression.mayHaveChecksum(prefix, Envelope.getChecksum(compressed))).isTrue();
+      assertThat(Compression.mayHaveChecksum(prefix, Envelope.getChecksum(plain) + 1)).isFalse();
+      assertThat(Compression.mayHaveChecksum(plain, Envelope.getChecksum(compressed))).isFalse();
     }
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,36 @@ public abstract class ObjectStoreContract {
   protected static List<WholeVersion> createWrites(long oid, long value) {
     byte[] data = ByteBuffer.allocate(200).putLong(value).array();
     return List.of(new Put(oid, Envelope.encode(data, new long[0])));
+  }
+
+  @Test
+  void partsConcatenateToTheCurrentAndToASupersededVersion() {
+    byte[][] envelopes = new byte[2][];
+    for (int index = 0; index < envelopes.length; index++) {
+      byte[] data = new byte[700_000 + index];
+      new Random(index).nextBytes(data);
+      envelopes[index] = Envelope.encode(data, new long[0]);
+      store.apply(10L * (index + 1), List.of(new Put(1, envelopes[index])));
+    }
+
+    for (int index = 0; index < envelopes.length; index++) {
+      long tid = 10L * (index + 1);
+      VersionPart header = store.loadPart(1, tid + 5, 0, 0);
+      ByteBuffer parts = ByteBuffer.allocate(header.totalBytes());
+      while (parts.hasRemaining()) {
+        parts.put(store.loadPart(1, tid + 5, parts.position(), 300_000).bytes());
+      }
+      CRC32C crc = new CRC32C();
+      crc.update(envelopes[index]);
+      assertThat(parts.array()).isEqualTo(envelopes[index]);
+      assertThat(header.checksum()).isEqualTo((int) crc.getValue());
+      assertThat(header.startTid()).isEqualTo(tid);
+      assertThat(header.endTid()).isEqualTo(index == 0 ? 20 : Version.OPEN);
+    }
+    store.apply(30, List.of(new Delete(1)));
+    assertThat(store.loadPart(1, 5, 0, 100)).isNull();
+    assertThat(store.loadPart(1, 30, 0, 100)).isNull();
+    assertThat(store.loadPart(2, 30, 0, 100)).isNull();
   }
 
   @Test

@@ -41,6 +41,9 @@ final class SendLane {
     /** The offset up to which the receiver has memory. */
     private int windowEndOffset;
 
+    /** Whether it has more than its header. */
+    private boolean started;
+
     private boolean partAwaited;
     private boolean ended;
 
@@ -49,18 +52,21 @@ final class SendLane {
       this.message = message;
       this.onEnded = onEnded;
       this.whole = message.getAvailableBytes() == message.getTotalBytes();
+      this.started = whole;
       this.windowEndOffset = message.isUpload() ? limits.frameBytes() : Integer.MAX_VALUE;
     }
 
     @Override
     public boolean needsPart() {
-      partAwaited = message.getAvailableBytes() > (pool.isScarce() ? 0 : limits.frameBytes());
+      partAwaited =
+          started && message.getAvailableBytes() > (pool.isScarce() ? 0 : limits.frameBytes());
       return !partAwaited;
     }
 
     @Override
     public void writePart(ByteBuffer part) {
       if (!ended) {
+        started = true;
         message.appendPart(part);
       }
     }
@@ -76,6 +82,10 @@ final class SendLane {
     }
 
     private int getSendableBytes() {
+      // A bulk header waits for the first part, which saves a write.
+      if (!started && lane == Lane.BULK) {
+        return 0;
+      }
       return Math.min(message.getAvailableBytes(), windowEndOffset - sentBytes);
     }
   }

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.node.Replica;
+import dev.tidemark.server.session.read.VersionParts;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.Patch;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A commit's items follow one with the OID -1, which holds its {@link CommitRecord}. In an exact
- * range, an envelope may be a patch of the object's previous version.
+ * range, an envelope may be a patch of the object's previous version. An envelope above {@link
+ * EnvelopeParts#PART_BYTES} is omitted, and its length is negated.
  */
 public final class CommitPages {
   static final String COMMAND = "history.commits";
@@ -97,6 +99,10 @@ public final class CommitPages {
       byte[] envelope = length < 0 ? null : new byte[length];
       if (envelope != null) {
         page.get(envelope);
+      } else if (length < -1) {
+        envelope =
+            EnvelopeParts.fetchEnvelope(
+                server, oid, tid, request.exact() ? tid : request.lastTid(), -length);
       }
       if (oid == RECORD_OID && envelope != null) {
         recordsByTid.put(tid, envelope);
@@ -142,6 +148,11 @@ public final class CommitPages {
     private final CommitScanner scanner;
     private final List<Item> items = new ArrayList<>();
     private Long2ObjectMap<WholeVersion> scannedWrites = new Long2ObjectOpenHashMap<>();
+
+    /** The lengths of the items whose envelopes are omitted. */
+    private final Map<Item, Integer> omittedBytesByItem = new HashMap<>();
+
+    private long omittedBytes;
     private long scannedTid;
     private int scanCount;
     private int loadCount;
@@ -173,7 +184,7 @@ public final class CommitPages {
       if (firstOmitted != null || (tid == request.firstTid() && oid < request.firstOid())) {
         return;
       }
-      if (sizeBytes >= PAGE_BYTES || loadCount >= MAX_PAGE_LOADS) {
+      if (sizeBytes + omittedBytes >= PAGE_BYTES || loadCount >= MAX_PAGE_LOADS) {
         firstOmitted = new Item(tid, oid, null);
         return;
       }
@@ -189,10 +200,31 @@ public final class CommitPages {
         return;
       }
       loadCount++;
+      if (tryAddLargeItem(tid, oid, snapshotTid)) {
+        return;
+      }
       Version version = store.load(oid, snapshotTid);
       if (version.startTid() == tid) {
         addItem(new Item(tid, oid, version.envelope()));
       }
+    }
+
+    /** Returns false for a small version, and for a damaged one, which only a load repairs. */
+    private boolean tryAddLargeItem(long tid, long oid, long snapshotTid) {
+      VersionParts parts =
+          store.estimateLoadBytes(oid, snapshotTid) > EnvelopeParts.PART_BYTES
+              ? VersionParts.open(store, oid, snapshotTid)
+              : null;
+      if (parts == null || !parts.verifyChecksum()) {
+        return false;
+      }
+      if (parts.getStartTid() == tid) {
+        Item item = new Item(tid, oid, null);
+        addItem(item);
+        omittedBytesByItem.put(item, parts.getTotalBytes());
+        omittedBytes += parts.getTotalBytes();
+      }
+      return true;
     }
 
     private @Nullable WholeVersion scanWrite(long tid, long oid) {
@@ -230,7 +262,7 @@ public final class CommitPages {
         byte[] envelope = item.envelope();
         page.putLong(item.tid()).putLong(item.oid());
         if (envelope == null) {
-          page.putInt(-1);
+          page.putInt(-omittedBytesByItem.getOrDefault(item, 1));
         } else {
           page.putInt(envelope.length).put(envelope);
         }

@@ -73,6 +73,13 @@ public final class HistoryCommands {
           return CommitPages.answerRequest(current, request);
         });
     commands.register(
+        EnvelopeParts.COMMAND,
+        Role.ADMIN,
+        EnvelopeParts.PART_BYTES,
+        body ->
+            EnvelopeParts.answerRequest(
+                replica.get(), Json.decode(body, EnvelopeParts.Request.class)));
+    commands.register(
         CommitListing.COMMAND,
         Role.READ,
         PAGE_MEMORY_BYTES,

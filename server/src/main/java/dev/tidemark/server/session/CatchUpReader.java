@@ -10,7 +10,6 @@ import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,25 +84,25 @@ public final class CatchUpReader {
     return readFromPeers(afterTid, tail.getLastTid(), BATCH_BYTES);
   }
 
-  /** Returns whether {@code connection} should receive {@code batch} through {@link #openParts}. */
-  static boolean isLarge(Invalidations batch, Connection connection) {
-    return batch.records().length > 2 * connection.getFrameBytes();
-  }
-
-  /** Returns {@code batch} without its records. */
-  static Invalidations createHeader(Invalidations batch) {
-    return new Invalidations(batch.previousTid(), batch.lastTid(), new byte[0]);
-  }
-
   /** Returns the large batch after {@code afterTid} if it is in memory. It does not block. */
   @Nullable Invalidations findLargeBatch(long afterTid) {
     Invalidations batch = lastLargeBatch;
     return batch != null && batch.previousTid() == afterTid ? batch : null;
   }
 
-  /** Returns a source of the records of {@code batch} that does not keep them in memory. */
-  PartSender.Source openParts(Invalidations batch, boolean fromPeers) {
+  /** Returns {@code batch} in parts, or null if it is small enough to be sent whole. */
+  @Nullable LargeBatch divideIfLarge(Invalidations batch, int frameBytes, boolean fromPeers) {
+    if (batch.records().length <= 2 * frameBytes) {
+      return null;
+    }
     lastLargeBatch = batch;
+    return new LargeBatch(
+        new Invalidations(batch.previousTid(), batch.lastTid(), new byte[0]),
+        batch.records().length,
+        openParts(batch, fromPeers));
+  }
+
+  private PartSender.Source openParts(Invalidations batch, boolean fromPeers) {
     long afterTid = batch.previousTid();
     long lastTid = batch.lastTid();
     int totalBytes = batch.records().length;

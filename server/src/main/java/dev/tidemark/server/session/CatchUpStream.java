@@ -27,8 +27,17 @@ final class CatchUpStream {
   /** What {@link Summary#readParts} usually returns at most. */
   private static final int SUMMARY_READ_BYTES = 2 << 20;
 
-  /** {@code remainder} is what follows {@code message} in its summary, if anything. */
-  private record Item(Message message, int sizeBytes, @Nullable Summary remainder) {}
+  /**
+   * One message.
+   *
+   * @param remainder what follows {@code message} in its summary, if anything
+   * @param largeBatch if not null, it is sent in place of {@code message}, which is its header
+   */
+  record Item(
+      Message message,
+      int sizeBytes,
+      @Nullable Summary remainder,
+      @Nullable LargeBatch largeBatch) {}
 
   private final Connection connection;
   private final ReadQueue.Client reads;
@@ -92,14 +101,14 @@ final class CatchUpStream {
   }
 
   /** Removes the next message, which the caller must send. */
-  Message takeMessage() {
+  Item takeItem() {
     Item item = items.remove();
     if (summary != null) {
       context.counters().catchUpBytes.add(item.sizeBytes());
     }
     summary = item.remainder();
     heldBytes -= item.sizeBytes();
-    return item.message();
+    return item;
   }
 
   /**
@@ -127,10 +136,12 @@ final class CatchUpStream {
     if (batch == null) {
       return List.of();
     }
-    // A large record is shared, or is dropped as soon as the cursor has taken it.
+    LargeBatch large =
+        context.catchUpReader().divideIfLarge(batch, connection.getFrameBytes(), false);
     return List.of(
-        new Item(
-            batch, Math.min(batch.records().length, InvalidationRecords.MAX_BATCH_BYTES), null));
+        large == null
+            ? new Item(batch, batch.records().length, null, null)
+            : new Item(large.header(), 0, null, large));
   }
 
   private List<Item> readParts(long tid, Summary position) {
@@ -144,7 +155,8 @@ final class CatchUpStream {
                 new Item(
                     createPart(tid, position, part.oids(), part.remainder() == null),
                     part.oids().length,
-                    part.remainder()))
+                    part.remainder(),
+                    null))
         .toList();
   }
 

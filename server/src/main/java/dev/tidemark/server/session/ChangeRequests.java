@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one client's reads of the change log, apart from its stream. What this server lacks is
@@ -24,6 +25,9 @@ import java.util.function.Supplier;
  * connection's scheduler owns it.
  */
 final class ChangeRequests {
+  /** If {@code largeBatch} is not null, {@code message} is only its header. */
+  private record Reply(Message message, @Nullable LargeBatch largeBatch) {}
+
   private final Connection connection;
   private final CatchUpReader reader;
   private final ReadQueues.Clients reads;
@@ -82,10 +86,10 @@ final class ChangeRequests {
                 .changes()
                 .submitRead(
                     InvalidationRecords.MAX_BATCH_BYTES,
-                    localRead,
+                    () -> localRead.get().map(message -> prepareReply(message, false)),
                     reply ->
                         reply.ifPresentOrElse(
-                            message -> sendReply(requestId, message, reads.changes(), onEnded),
+                            local -> sendReply(requestId, local, reads.changes(), onEnded),
                             () -> readFromPeers(requestId, peerRead, onEnded))));
   }
 
@@ -94,7 +98,7 @@ final class ChangeRequests {
         .peers()
         .submitRead(
             ReadQueues.PEER_READ_BYTES,
-            () -> computeReply(peerRead),
+            () -> prepareReply(computeReply(peerRead), true),
             reply -> sendReply(requestId, reply, reads.peers(), onEnded));
   }
 
@@ -107,14 +111,22 @@ final class ChangeRequests {
     }
   }
 
-  private void sendReply(long requestId, Message reply, ReadQueue.Client source, Runnable onEnded) {
-    if (!(reply instanceof Changes(Invalidations batch))
-        || !CatchUpReader.isLarge(batch, connection)) {
-      connection.send(requestId, reply);
+  private Reply prepareReply(Message message, boolean fromPeers) {
+    LargeBatch large =
+        message instanceof Changes(Invalidations batch)
+            ? reader.divideIfLarge(batch, connection.getFrameBytes(), fromPeers)
+            : null;
+    return new Reply(large == null ? message : new Changes(large.header()), large);
+  }
+
+  private void sendReply(
+      long requestId, Reply reply, ReadQueue.Client queueClient, Runnable onEnded) {
+    LargeBatch batch = reply.largeBatch();
+    if (batch == null) {
+      connection.send(requestId, reply.message());
       onEnded.run();
       return;
     }
-    Invalidations header = CatchUpReader.createHeader(batch);
     Consumer<Boolean> onTransferEnded =
         complete -> {
           sendersByRequestId.remove(requestId);
@@ -123,7 +135,9 @@ final class ChangeRequests {
                 requestId,
                 new Refused(
                     ErrorCode.UNAVAILABLE,
-                    "The changes after TID " + header.previousTid() + " became unreadable"));
+                    "The changes after TID "
+                        + batch.header().previousTid()
+                        + " became unreadable"));
           }
           onEnded.run();
         };
@@ -132,10 +146,10 @@ final class ChangeRequests {
         new PartSender(
             connection,
             requestId,
-            new Changes(header),
-            batch.records().length,
-            source,
-            reader.openParts(batch, source == reads.peers()),
+            reply.message(),
+            batch.recordBytes(),
+            queueClient,
+            batch.source(),
             onTransferEnded,
             onProgress));
     onProgress.run();

@@ -150,13 +150,15 @@ final class InvalidationCursor {
 
   private void sendNextBatch() {
     if (catchUp.hasMessage()) {
-      sendMessage(catchUp.takeMessage());
+      CatchUpStream.Item item = catchUp.takeItem();
+      sendMessage(item.message(), item.largeBatch());
     } else if (!catchUp.isReading() && !isExpired() && sentTid < context.tail().getLastTid()) {
-      Message batch = catchUp.isInSummary() ? null : readFromMemory();
+      Invalidations batch = catchUp.isInSummary() ? null : readFromMemory();
       if (batch == null) {
         catchUp.requestRead(sentTid, summariesAllowed);
       } else {
-        sendMessage(batch);
+        sendMessage(
+            batch, context.catchUpReader().divideIfLarge(batch, connection.getFrameBytes(), false));
       }
     }
   }
@@ -166,29 +168,28 @@ final class InvalidationCursor {
     return batch != null ? batch : context.tail().read(sentTid, BATCH_BYTES);
   }
 
-  private void startLargeBatch(Invalidations batch) {
-    long lastTid = batch.lastTid();
+  private void startLargeBatch(LargeBatch batch) {
     largeBatch =
         new PartSender(
             connection,
             0,
-            CatchUpReader.createHeader(batch),
-            batch.records().length,
+            batch.header(),
+            batch.recordBytes(),
             reads,
-            context.catchUpReader().openParts(batch, false),
+            batch.source(),
             complete -> {
               largeBatch = null;
               expired = !complete;
               if (complete) {
-                sentTid = lastTid;
+                sentTid = batch.header().lastTid();
               }
             },
             onProgress);
   }
 
-  private void sendMessage(Message message) {
-    if (message instanceof Invalidations batch && CatchUpReader.isLarge(batch, connection)) {
-      startLargeBatch(batch);
+  private void sendMessage(Message message, @Nullable LargeBatch parts) {
+    if (parts != null) {
+      startLargeBatch(parts);
       return;
     }
     connection.send(0, message);

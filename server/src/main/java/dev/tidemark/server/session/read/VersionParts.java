@@ -4,6 +4,7 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.VersionPart;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * checksum, so a damaged record never arrives. One thread uses it at a time.
  */
 public final class VersionParts implements PartSender.Source {
-  private final ObjectStore store;
+  private final StoreReader store;
   private final long oid;
   private final long snapshotTid;
   private final VersionPart header;
   private final CRC32C crc = new CRC32C();
 
-  private VersionParts(ObjectStore store, long oid, long snapshotTid, VersionPart header) {
+  private VersionParts(StoreReader store, long oid, long snapshotTid, VersionPart header) {
     this.store = store;
     this.oid = oid;
     this.snapshotTid = snapshotTid;
@@ -29,7 +30,7 @@ public final class VersionParts implements PartSender.Source {
   }
 
   /** Returns null if the version can only be loaded whole. May wait for the disk. */
-  public static @Nullable VersionParts open(ObjectStore store, long oid, long snapshotTid) {
+  public static @Nullable VersionParts open(StoreReader store, long oid, long snapshotTid) {
     VersionPart header = loadPart(store, oid, snapshotTid, 0, 0);
     return header == null || header.totalBytes() == 0
         ? null
@@ -39,6 +40,10 @@ public final class VersionParts implements PartSender.Source {
   /** Returns the reply without the envelope's bytes. */
   public Loaded createHeader() {
     return new Loaded(List.of(new Version(oid, header.startTid(), header.endTid(), new byte[0])));
+  }
+
+  public long getStartTid() {
+    return header.startTid();
   }
 
   public int getTotalBytes() {
@@ -68,7 +73,7 @@ public final class VersionParts implements PartSender.Source {
   }
 
   private static @Nullable VersionPart loadPart(
-      ObjectStore store, long oid, long snapshotTid, int offset, int byteCount) {
+      StoreReader store, long oid, long snapshotTid, int offset, int byteCount) {
     try {
       return store.loadPart(oid, snapshotTid, offset, byteCount);
     } catch (DamagedRecordException | UncheckedIOException _) {
