@@ -26,7 +26,7 @@ monotonic intervals, so downtime and wrong clocks earn nothing. An interval is d
 to a backup from the pause's last second.
 
 Clients get the margin less 2^29. That reserve is for the nodes of maps, whose OIDs the apply step issues without asking, and for an age that the restore
-underestimates: 2^29 is 42 minutes of growth. A bulk load thus has 537 million OIDs at once, and a load of a billion at 500,000 a second waits for about 10 minutes in all.
+underestimates: 2^29 is 42 minutes of growth. A bulk load thus has 537 million OIDs at once, and a load of a billion at 500,000 a second waits for about 7 minutes in all.
 
 The history starts with a command of its own, not at the upgrade's checkpoint. Members replay from different checkpoints, and would
 otherwise differ, or replay a large claim of 0.3 into a history that then blocks all allocations.

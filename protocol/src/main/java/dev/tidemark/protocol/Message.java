@@ -79,14 +79,6 @@ public sealed interface Message {
       this(cluster, standalone, serverAddresses, List.of(), NO_INDEX);
     }
 
-    public Identity(
-        ClusterIdentity cluster,
-        boolean standalone,
-        List<String> serverAddresses,
-        int senderIndex) {
-      this(cluster, standalone, serverAddresses, List.of(), senderIndex);
-    }
-
     public boolean hasRetired(UUID clusterId) {
       return retiredServers.stream().anyMatch(server -> server.clusterId().equals(clusterId));
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.server;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.state.NodeCachingStore;
@@ -8,6 +9,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.transport.Connector;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ import java.util.random.RandomGenerator;
 /**
  * Everything outside a {@link ServerCore}: real in a server process, simulated in tests.
  *
+ * @param retiredServers the servers that forced recoveries have replaced with this cluster
  * @param checkpointWriter durably and atomically replaces the stored checkpoint
  * @param spoolDirectory is on the disk that {@code diskSpace} describes
  * @param commitScheduler runs the coordinator and forwarding; it belongs to {@code connector}
@@ -28,6 +31,7 @@ import java.util.random.RandomGenerator;
  */
 public record ServerEnvironment(
     int memberId,
+    List<RetiredServer> retiredServers,
     NodeCachingStore store,
     ChangeLog changeLog,
     ReplicatedLog log,

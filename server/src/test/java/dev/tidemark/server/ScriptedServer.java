@@ -113,6 +113,7 @@ final class ScriptedServer {
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
+            List.of(),
             store,
             changeLog,
             new Log(),

@@ -84,7 +84,6 @@ public final class SampleMessages {
         new ControlHello("operator", null),
         new ControlHello("operator", epochId),
         new Message.Identify(),
-        new Message.Identity(identity.cluster(), false, identity.serverAddresses(), 1),
         identity,
         new Message.FindTid(3),
         new Message.FoundTid(4),

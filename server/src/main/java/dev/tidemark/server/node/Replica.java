@@ -74,6 +74,7 @@ public final class Replica implements AutoCloseable {
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
+              config.get(Settings.SUPERSEDED_SERVERS).servers(),
               new NodeCachingStore(repairingStore),
               new PeerBackedChangeLog(
                   changeLog,

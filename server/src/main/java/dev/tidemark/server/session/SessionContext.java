@@ -1,6 +1,9 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Message.Identity;
+import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerCounters;
@@ -33,10 +36,27 @@ public record SessionContext(
     ServerCounters counters) {
   Identity createIdentity() {
     List<Member> members = environment.log().getMembers();
+    ClusterIdentity cluster = state.get().getClusterIdentity();
     return new Identity(
-        state.get().getClusterIdentity(),
+        cluster,
         environment.log().getClusterKind() == ClusterKind.STANDALONE,
         members.stream().map(Member::clientAddress).toList(),
+        listRetiredServers(cluster),
         members.stream().map(Member::id).toList().indexOf(environment.memberId()));
+  }
+
+  /**
+   * A copy of a recovered cluster inherits its list, but has retired nothing, and attracts no
+   * client.
+   */
+  private List<RetiredServer> listRetiredServers(ClusterIdentity cluster) {
+    List<RetiredServer> servers = environment.retiredServers();
+    List<Ancestor> ancestors = cluster.ancestors();
+    boolean parentRetired =
+        !ancestors.isEmpty()
+            && servers.stream()
+                .map(RetiredServer::clusterId)
+                .anyMatch(ancestors.getLast().clusterId()::equals);
+    return parentRetired ? servers : List.of();
   }
 }

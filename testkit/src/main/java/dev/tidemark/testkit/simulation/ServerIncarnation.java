@@ -243,6 +243,7 @@ final class ServerIncarnation implements LogListener {
     StoredState stored = disk.getState();
     return new ServerEnvironment(
         memberId,
+        List.of(),
         // Servers must agree whatever their caches hold, from nothing to every node.
         new NodeCachingStore(
             simulator.addPreemption(
