@@ -6,6 +6,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.RecordComponent;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,7 +56,13 @@ final class MemberWriter implements ObjectWriter {
 
   /** Returns the writer of the damaged object {@code oid}, or null if no collection lists it. */
   static @Nullable ObjectWriter findForDamagedObject(ObjectSnapshot snapshot, long oid) {
-    Set<Ref<?>> collections = snapshot.getCollections();
+    // The list in object 0 is lost if that was replaced at the byte level.
+    Set<Ref<?>> collections = new LinkedHashSet<>(snapshot.getCollections());
+    snapshot
+        .database
+        .collectionByOid
+        .values()
+        .forEach(opened -> collections.add(opened.definitions));
     if (collections.contains(new Ref<>(oid))) {
       return null;
     }

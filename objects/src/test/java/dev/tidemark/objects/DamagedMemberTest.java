@@ -143,6 +143,15 @@ class DamagedMemberTest {
   }
 
   @Test
+  void deleteLeavesNoEntryInAnOpenCollectionThatObjectZeroOmits() {
+    database.execute(
+        tx ->
+            tx.storeAt(0, new ObjectSnapshot.Roots(Map.of(), Set.of()), null, ObjectWriter.PLAIN));
+    database.run(tx -> tx.delete(member));
+    assertThat(countEntries()).isEqualTo(1);
+  }
+
+  @Test
   void commitThatAllowsDanglingReferencesCannotDeleteTheMember() {
     long definitionsOid = posts.definitions.oid();
     assertThatThrownBy(

@@ -50,7 +50,6 @@ public final class RepairingStore extends ForwardingObjectStore {
     long startNanos = System.nanoTime();
     List<Member> remainingPeers = new ArrayList<>(peers.get());
     StringBuilder message = new StringBuilder(String.valueOf(damage.getMessage()));
-    boolean timedOut = false;
     while (true) {
       for (Member peer : List.copyOf(remainingPeers)) {
         try {
@@ -58,14 +57,13 @@ public final class RepairingStore extends ForwardingObjectStore {
         } catch (ControlException failure) {
           if (!shouldRetry(peer, failure, startNanos)) {
             remainingPeers.remove(peer);
-            timedOut |= isTransient(failure);
             message.append(
                 ". Server %s cannot supply it: %s".formatted(peer.id(), failure.getMessage()));
           }
         }
       }
       if (remainingPeers.isEmpty()) {
-        throw new DamagedRecordException(message.toString(), timedOut);
+        throw new DamagedRecordException(message.toString());
       }
       LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
