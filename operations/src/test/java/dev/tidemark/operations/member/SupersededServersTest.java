@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ConfigFile;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +78,29 @@ class SupersededServersTest {
     assertRetirementIsDurable(1);
     assertRetirementIsDurable(2);
     cluster.awaitServing(0);
+  }
+
+  @Test
+  void runningAndNewClientsFollowARecoveryAtOneOfThreeAddresses() throws IOException {
+    cluster.start();
+    TidemarkClientBuilder builder =
+        TidemarkClient.builder()
+            .servers(cluster.getServers())
+            .inMemoryCache()
+            .cacheSizeBytes(4 << 20)
+            .unavailableTimeout(Duration.ofMinutes(1));
+    try (TidemarkClient running = builder.connect()) {
+      UUID retiredId = running.getClusterIdentity().clusterId();
+      cluster.getServerIndexes().forEach(cluster::killServer);
+      recoverServer();
+      TestCluster.restartServer(cluster, 0);
+
+      running.beginLatest().close();
+      assertThat(running.getClusterIdentity().descendsFrom(retiredId)).isTrue();
+      try (TidemarkClient starting = builder.connect()) {
+        assertThat(starting.getClusterIdentity()).isEqualTo(running.getClusterIdentity());
+      }
+    }
   }
 
   @Test
