@@ -6,7 +6,7 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.Table;
-import dev.tidemark.server.commit.ConflictStatistics.ContendedObject;
+import dev.tidemark.server.commit.validation.ConflictStatistics.ContendedObject;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.util.Arrays;

@@ -6,13 +6,14 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.commit.ClusterClock;
 import dev.tidemark.server.commit.CommitContext;
-import dev.tidemark.server.commit.CommitLimits;
-import dev.tidemark.server.commit.ConflictStatistics;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.commit.admission.ApplyReporter;
+import dev.tidemark.server.commit.budget.CommitLimits;
+import dev.tidemark.server.commit.clock.ClusterClock;
 import dev.tidemark.server.commit.spool.Spool;
+import dev.tidemark.server.commit.validation.ConflictStatistics;
+import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
@@ -129,7 +130,15 @@ public final class ServerCore {
             spool,
             new CommitLimits(settings.heapBytes()),
             state,
-            evaluator.getOverwrites(),
+            new ValidationContext(
+                environment.store(),
+                environment.changeLog(),
+                state,
+                evaluator.getOverwrites(),
+                scheduler,
+                loadExecutor,
+                catchUpExecutor,
+                counters.damagedRecords),
             clock,
             counters,
             conflicts);

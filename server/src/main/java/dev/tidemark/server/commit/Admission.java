@@ -5,8 +5,14 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.commit.admission.FlowKey;
+import dev.tidemark.server.commit.lock.LockSet;
+import dev.tidemark.server.commit.lock.Locks;
+import dev.tidemark.server.commit.lock.PackedLocks;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.commit.spool.SpoolException;
+import dev.tidemark.server.commit.validation.CommitCost;
+import dev.tidemark.server.commit.validation.DecodedRequest;
+import dev.tidemark.server.commit.validation.Footprint;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -231,7 +237,7 @@ final class Admission implements AdmissionQueue.Listener {
         encoded == null
             ? admitted.header()
             : (PrimaryRequest) MessageCodec.decode(encoded.viewBytes());
-    DecodedRequest result = DecodedRequest.decode(message, admitted.size(), context);
+    DecodedRequest result = DecodedRequest.decode(message, admitted.size(), context.validation());
     LockSet lockSet = result.locks();
     try {
       return new Decoding(

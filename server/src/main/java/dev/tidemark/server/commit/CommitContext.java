@@ -6,9 +6,12 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.commit.budget.CommitLimits;
+import dev.tidemark.server.commit.clock.ClusterClock;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.commit.spool.SpoolException;
-import dev.tidemark.server.state.RecentOverwrites;
+import dev.tidemark.server.commit.validation.ConflictStatistics;
+import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -23,7 +26,7 @@ public record CommitContext(
     Spool spool,
     CommitLimits limits,
     Supplier<ReplicatedState> state,
-    RecentOverwrites overwrites,
+    ValidationContext validation,
     ClusterClock clock,
     ServerCounters counters,
     ConflictStatistics conflicts) {

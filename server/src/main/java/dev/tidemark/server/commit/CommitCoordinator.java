@@ -24,6 +24,10 @@ import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerEnvironment;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
+import dev.tidemark.server.commit.budget.DiskBudget;
+import dev.tidemark.server.commit.budget.IndexPageBudget;
+import dev.tidemark.server.commit.budget.OidBudget;
+import dev.tidemark.server.commit.validation.ConflictIndex;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.ReplicatedState;
@@ -73,7 +77,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.proposer = new Proposer(term, context);
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
-    IndexPageBudget indexPageBudget = new IndexPageBudget(context);
+    IndexPageBudget indexPageBudget =
+        new IndexPageBudget(
+            context.environment().store(),
+            context.limits(),
+            () -> context.state().get().getNextOid());
     this.oidIssuer = new OidIssuer(context, proposer, oidBudget, indexPageBudget);
 
     this.admissionQueue =
@@ -82,7 +90,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
             proposer.getProposalQueue(),
             context.limits()::getPoolBytes,
             context.counters().admission);
-    this.conflictIndex = new ConflictIndex(context);
+    this.conflictIndex =
+        new ConflictIndex(
+            context.validation(),
+            context.settings().heapBytes(),
+            context.settings().changeTailBytes());
     this.reservations = new Reservations(context, admissionQueue, conflictIndex);
     this.votes =
         new Votes(

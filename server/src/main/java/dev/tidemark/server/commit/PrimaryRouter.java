@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.admission.ApplyReporter;
+import dev.tidemark.server.commit.validation.DecodedRequest;
 import dev.tidemark.server.state.Entry;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -12,6 +12,8 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.commit.admission.FlowKey;
 import dev.tidemark.server.commit.admission.ProposalQueue;
+import dev.tidemark.server.commit.clock.ClusterClock;
+import dev.tidemark.server.commit.validation.CommitCost;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
 import dev.tidemark.server.state.EntryCodec;

@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
+import dev.tidemark.server.commit.validation.DecodedRequest;
 import org.jspecify.annotations.Nullable;
 
 /**

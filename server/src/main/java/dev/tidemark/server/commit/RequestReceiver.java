@@ -13,6 +13,8 @@ import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.commit.spool.SpoolException;
 import dev.tidemark.server.commit.spool.SpoolWriter;
+import dev.tidemark.server.commit.validation.CommitCost;
+import dev.tidemark.server.commit.validation.DecodedRequest;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,8 @@ final class RequestReceiver {
     if (heapBytes > MAX_DECODED_BYTES) {
       return null;
     }
-    DecodedRequest decoded = decodes ? DecodedRequest.decode(message, size, context) : null;
+    DecodedRequest decoded =
+        decodes ? DecodedRequest.decode(message, size, context.validation()) : null;
     long chargedBytes =
         decoded == null || decoded.locks() == null
             ? heapBytes

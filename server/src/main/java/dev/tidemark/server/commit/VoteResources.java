@@ -2,6 +2,11 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.commit.budget.DiskBudget;
+import dev.tidemark.server.commit.budget.IndexPageBudget;
+import dev.tidemark.server.commit.budget.OidBudget;
+import dev.tidemark.server.commit.validation.CommitCost;
+import dev.tidemark.server.commit.validation.Footprint;
 import dev.tidemark.server.state.NodeCachingStore;
 import org.jspecify.annotations.Nullable;
 

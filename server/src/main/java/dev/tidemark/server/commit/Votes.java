@@ -13,6 +13,12 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
+import dev.tidemark.server.commit.lock.LockTable;
+import dev.tidemark.server.commit.validation.CommitCost;
+import dev.tidemark.server.commit.validation.ConflictIndex;
+import dev.tidemark.server.commit.validation.DecodedRequest;
+import dev.tidemark.server.commit.validation.Footprint;
+import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.server.state.Command;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,7 +147,7 @@ final class Votes {
     Vote vote = footprint.vote();
     long heapBytes = CommitCost.computeHeapBytes(RequestSize.measure(vote), List.of());
     DecodedRequest decoded =
-        new DecodedRequest(null, footprint, footprint.createLocks(context), heapBytes);
+        new DecodedRequest(null, footprint, footprint.createLocks(context.validation()), heapBytes);
     vote(vote, ReceivedRequest.createUncharged(vote, decoded), reply);
   }
 

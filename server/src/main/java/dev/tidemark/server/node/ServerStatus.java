@@ -2,7 +2,7 @@ package dev.tidemark.server.node;
 
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.commit.ConflictStatistics;
+import dev.tidemark.server.commit.validation.ConflictStatistics;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;

@@ -1,0 +1,101 @@
+package dev.tidemark.server.commit.lock;
+
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeEntry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a vote writes and checks in one map.
+ *
+ * @param keyIds the {@linkplain KeyOperations#computeKeyId ID} of each operation's key; none if the
+ *     vote writes every key
+ */
+public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
+  private static final KeyOperations NO_OPERATIONS = KeyOperations.of(List.of());
+
+  /** Shared, since a commit may check hundreds of thousands of roots. */
+  private static final MapWrite FULL_RANGE_CHECK =
+      createFullRangeCheck(MapWrite.Action.UPDATE, NO_OPERATIONS);
+
+  /** Decodes an intact envelope, and throws as {@link MapWrite#decodeChecked} does. */
+  public static MapFootprint decodeChecked(Write rootWrite) {
+    byte[] envelope = Compression.expand(Objects.requireNonNull(rootWrite.envelope()));
+    return createFromWrite(
+        rootWrite.oid(),
+        rootWrite.isUncachedMapWrite(),
+        MapWrite.decodeChecked(Envelope.viewData(ByteBuffer.wrap(envelope))));
+  }
+
+  public static MapFootprint createFromWrite(long rootOid, boolean uncached, MapWrite write) {
+    KeyOperations operations = write.operations();
+    long[] keyIds = new long[write.action() == MapWrite.Action.UPDATE ? operations.getCount() : 0];
+    for (int index = 0; index < keyIds.length; index++) {
+      keyIds[index] = operations.computeKeyId(rootOid, index);
+    }
+    return new MapFootprint(rootOid, uncached, write, keyIds);
+  }
+
+  /** Returns a footprint that checks every key, and has the operations of {@code map}, if any. */
+  public static MapFootprint createFullRangeCheck(long rootOid, @Nullable MapFootprint map) {
+    return map == null
+        ? createFromWrite(rootOid, false, FULL_RANGE_CHECK)
+        : new MapFootprint(
+            rootOid,
+            map.uncached,
+            createFullRangeCheck(map.write.action(), map.write.operations()),
+            map.keyIds);
+  }
+
+  private static MapWrite createFullRangeCheck(MapWrite.Action action, KeyOperations operations) {
+    return new MapWrite(
+        action, NodeLimits.MIN_NODE_BYTES, operations, List.of(KeyInterval.ALL), List.of());
+  }
+
+  public boolean writesEveryKey() {
+    return write.action() != MapWrite.Action.UPDATE;
+  }
+
+  /** Returns whether the locks on its operations' keys do not cover all that it depends on. */
+  public boolean hasRanges() {
+    return writesEveryKey() || !write.checks().isEmpty();
+  }
+
+  public boolean isAddition(int index) {
+    return write.operations().getKind(index) == KeyOperations.Kind.ADD;
+  }
+
+  /** Returns whether a range of this footprint contains a key that {@code other} writes. */
+  boolean dependsOn(MapFootprint other) {
+    if (writesEveryKey() || other.writesEveryKey()) {
+      return !other.write.isReadOnly();
+    }
+    return write.checksKeyOf(other.write.operations());
+  }
+
+  /** Returns whether it writes nothing, or the stored root accepts its {@code maxNodeBytes}. */
+  public boolean matchesNodeBytes(NodeSource nodes) {
+    return write.isReadOnly()
+        || write.action().isCreate()
+        || nodes.getNode(rootOid).acceptsNodeBytes(write.maxNodeBytes());
+  }
+
+  /** Returns whether {@code nodes} hold the entries on which its operations are based. */
+  public boolean matchesReads(NodeSource nodes) {
+    for (MapWrite.KeyRead read : write.reads()) {
+      if (TreeEntry.computeChecksum(nodes.findEntry(rootOid, read.key())) != read.checksum()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

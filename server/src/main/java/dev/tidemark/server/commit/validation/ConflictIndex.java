@@ -1,0 +1,159 @@
+package dev.tidemark.server.commit.validation;
+
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.concurrent.SerialExecutor;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.server.commit.lock.LockTable;
+import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of one term's votes may commit. The commit scheduler owns it.
+ *
+ * <p>A vote locks its {@link Footprint}, is validated, and is recorded before it unlocks. So
+ * whatever a validation reads under the locks stays true until the commit is applied.
+ *
+ * <p>{@link VoteValidation} uses only memory: the store's index, and {@link RecentCommits} above
+ * their floor. What that leaves open, {@link DiskValidation} decides on another thread while the
+ * vote keeps its locks (journal/reference-checks.md).
+ */
+public final class ConflictIndex {
+  /** The result of a validation, with the cost of a vote that is not rejected. */
+  public record Verdict(@Nullable PrimaryReply rejection, CommitCost cost) {}
+
+  /** The memory of keys, in change log tails. It should outlast nearly every transaction. */
+  private static final int KEY_MEMORY_RATIO = 8;
+
+  /** So 32 load threads hold at most a 32nd of the heap in replaced versions. */
+  private static final int HEAP_BYTES_PER_VERSION_BYTE = 1024;
+
+  private final LockTable lockTable = new LockTable();
+  private final ValidationContext context;
+  private final ObjectStore store;
+  private final RecentCommits recentCommits;
+  private final RecentKeys recentKeys;
+  private final long maxVersionBytes;
+
+  /** Runs the validations that read larger versions, one at a time. No thread waits for it. */
+  private final Executor largeReadExecutor;
+
+  public ConflictIndex(ValidationContext context, long heapBytes, int changeTailBytes) {
+    this.maxVersionBytes = heapBytes / HEAP_BYTES_PER_VERSION_BYTE;
+    Executor loadExecutor = context.loadExecutor();
+    Executor serialExecutor = new SerialExecutor(1, loadExecutor);
+    this.largeReadExecutor = task -> loadExecutor.execute(() -> serialExecutor.execute(task));
+    this.context = context;
+    this.store = context.store();
+
+    // Both hold the end of the change log, so one setting sizes them.
+    long maxReferenceBytes = Long.highestOneBit(HeapShare.RECENT_REFERENCES.getBytes(heapBytes));
+    this.recentCommits = new RecentCommits((int) Math.min(changeTailBytes, maxReferenceBytes));
+    long maxKeyBytes = HeapShare.RECENT_KEYS.getBytes(heapBytes);
+    long keyBytes = (long) KEY_MEMORY_RATIO * changeTailBytes;
+    this.recentKeys = new RecentKeys(Math.min(keyBytes, maxKeyBytes / 2), maxKeyBytes);
+  }
+
+  /** Starts to record. The commits up to {@code epochTid} were validated in other terms. */
+  public void startAfter(long epochTid) {
+    recentCommits.raiseFloor(epochTid);
+    recentKeys.raiseFloor(epochTid);
+  }
+
+  /** Returns the table in which votes and reservations take their locks. */
+  public LockTable getLockTable() {
+    return lockTable;
+  }
+
+  /** Returns the memory of keys, which reservations pin. */
+  public RecentKeys getRecentKeys() {
+    return recentKeys;
+  }
+
+  /** Returns a rejection that is final with or without the locks, or null. It reads no disk. */
+  public @Nullable PrimaryReply findEarlyRejection(Footprint footprint) {
+    return VoteValidation.findRejection(
+        footprint, store, recentCommits, recentKeys, context.state().get());
+  }
+
+  /**
+   * Validates a vote that holds its locks. Calls {@code verdict} on the commit scheduler: before
+   * returning, unless the disk must be read.
+   *
+   * @param countsNodes whether the nodes of the vote's maps must be added to {@code cost}
+   */
+  public void validate(
+      Footprint footprint, CommitCost cost, boolean countsNodes, Consumer<Verdict> verdict) {
+    PrimaryReply rejection = findEarlyRejection(footprint);
+    if (rejection != null) {
+      verdict.accept(new Verdict(rejection, cost));
+      return;
+    }
+    LongSet absentTargets = findAbsentTargets(footprint);
+    long floorTid = recentCommits.getFloorTid();
+    boolean belowFloor =
+        footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
+    boolean belowKeyFloor = footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    if (absentTargets.isEmpty()
+        && !belowFloor
+        && (!belowKeyFloor || footprint.maps().isEmpty())
+        && !CheckedRoots.needsNodes(footprint.vote(), store, recentKeys.getFloorTid())
+        && footprint.readsVerified()
+        && !countsNodes) {
+      verdict.accept(new Verdict(null, cost));
+      return;
+    }
+    DiskValidation validation =
+        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
+    Executor executor = belowFloor ? context.catchUpExecutor() : context.loadExecutor();
+    LongFunction<Verdict> computation =
+        maxBytes ->
+            validation.computeVerdict(cost, countsNodes, new ReplacedVersions(store, maxBytes));
+
+    CompletableFuture<Verdict> result =
+        CompletableFuture.supplyAsync(() -> computation.apply(maxVersionBytes), executor)
+            .exceptionallyCompose(
+                failure ->
+                    failure.getCause() instanceof ReplacedVersions.LimitExceededException
+                        ? CompletableFuture.supplyAsync(
+                            () -> computation.apply(ReplacedVersions.UNLIMITED), largeReadExecutor)
+                        : CompletableFuture.failedFuture(failure));
+    // A failed read is rethrown on the commit scheduler, which stops the server.
+    var _ =
+        result.whenComplete(
+            (_, _) -> context.scheduler().execute(() -> verdict.accept(result.join())));
+  }
+
+  /** Records an applied commit, which still holds its locks. */
+  public void recordCommit(Footprint footprint, long tid) {
+    recentCommits.recordReferences(tid, footprint.vote().addedReferences());
+    footprint.maps().forEach(map -> recentKeys.recordWrite(tid, map));
+  }
+
+  /** Records that clients wrote the nodes of a map directly, at {@code newestTid} or before. */
+  public void recordHandover(long rootOid, long newestTid) {
+    recentKeys.recordEveryKey(newestTid, rootOid);
+  }
+
+  /** Returns the declared targets that would not exist after the commit. */
+  private LongSet findAbsentTargets(Footprint footprint) {
+    Vote vote = footprint.vote();
+    if (vote.addedReferences().length == 0 || vote.danglingAllowed()) {
+      return LongSets.EMPTY_SET;
+    }
+    LongSet absentTargets = new LongOpenHashSet(0);
+    for (long oid : vote.addedReferences()) {
+      if (store.getCurrentTid(oid) <= 0 || footprint.deletesObject(oid)) {
+        absentTargets.add(oid);
+      }
+    }
+    return absentTargets;
+  }
+}

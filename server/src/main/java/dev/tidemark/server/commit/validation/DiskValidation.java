@@ -1,0 +1,169 @@
+package dev.tidemark.server.commit.validation;
+
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Conflict;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.tree.MalformedTreeException;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks of one vote that may wait for the disk. They run off the commit scheduler, while the
+ * vote holds its locks.
+ */
+final class DiskValidation {
+  private final ValidationContext context;
+  private final NodeCachingStore store;
+  private final Footprint footprint;
+  private final Vote vote;
+  private final LongSet absentTargets;
+  private final long floorTid;
+  private final boolean belowKeyFloor;
+
+  /**
+   * Prepares the checks.
+   *
+   * @param absentTargets the declared targets of added references that do not exist
+   * @param floorTid the commits up to which the validation in memory has not covered
+   * @param belowKeyFloor whether the memory of written keys does not reach the snapshot
+   */
+  DiskValidation(
+      ValidationContext context,
+      Footprint footprint,
+      LongSet absentTargets,
+      long floorTid,
+      boolean belowKeyFloor) {
+    this.belowKeyFloor = belowKeyFloor;
+    this.context = context;
+    this.store = context.store();
+    this.footprint = footprint;
+    this.vote = footprint.vote();
+    this.absentTargets = absentTargets;
+    this.floorTid = floorTid;
+  }
+
+  /** If {@code countsNodes}, the verdict adds the nodes of the maps to {@code knownCost}. */
+  ConflictIndex.Verdict computeVerdict(
+      CommitCost knownCost, boolean countsNodes, ReplacedVersions versions) {
+    CommitCost cost = knownCost;
+    PrimaryReply rejection;
+    try {
+      rejection = findReferenceToDeletedObject();
+      if (rejection == null) {
+        rejection = findMapRejection();
+      }
+      if (rejection == null) {
+        rejection = findDanglingReference(versions);
+      }
+      if (rejection == null && countsNodes) {
+        cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));
+      }
+    } catch (MalformedTreeException e) {
+      rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
+    } catch (DamagedRecordException e) {
+      context.damagedRecordCount().increment();
+      rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
+    }
+    // The reads are at or above the snapshot, and are arbitrary if the horizon has passed them.
+    Refused tooOld = context.state().get().findSnapshotError(vote.snapshotTid());
+    return new ConflictIndex.Verdict(tooOld != null ? tooOld : rejection, cost);
+  }
+
+  private @Nullable PrimaryReply findMapRejection() {
+    for (MapFootprint map : footprint.maps()) {
+      if (map.write().action().isCreate()) {
+        continue;
+      }
+      StoredMapValidation validation = createMapValidation(map);
+      Refused refusal = validation.findWrongNodeBytes();
+      if (refusal != null) {
+        return refusal;
+      }
+      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.overwrites()) : null;
+      if (conflict == null && !footprint.readsVerified()) {
+        conflict = validation.findCacheFault();
+      }
+      if (conflict != null) {
+        return conflict;
+      }
+      validation.readRequiredNodes();
+    }
+    return CheckedRoots.findRejection(vote, context, belowKeyFloor);
+  }
+
+  /** Searches the commits between the snapshot and the floor for a reference that they added. */
+  private @Nullable PrimaryReply findReferenceToDeletedObject() {
+    if (footprint.deletedOids().length == 0 || vote.snapshotTid() >= floorTid) {
+      return null;
+    }
+    List<Conflict> conflicts = new ArrayList<>(1);
+    boolean retained =
+        context
+            .changeLog()
+            .visitCommits(
+                vote.snapshotTid(),
+                floorTid,
+                commit -> {
+                  Arrays.stream(commit.record().getAddedReferences())
+                      .filter(footprint::deletesObject)
+                      .findFirst()
+                      .ifPresent(oid -> conflicts.add(createConflict(oid, commit.tid())));
+                  return conflicts.isEmpty();
+                });
+    if (!conflicts.isEmpty()) {
+      return conflicts.getFirst();
+    }
+    return retained
+        ? null
+        : new Refused(
+            ErrorCode.SNAPSHOT_TOO_OLD,
+            "A delete is checked against the commits after its snapshot %s, which are not retained"
+                .formatted(vote.snapshotTid()));
+  }
+
+  /**
+   * A client declares every reference of an object whose previous version it lacks. So the stored
+   * versions decide whether a reference to an absent target is new.
+   */
+  private @Nullable PrimaryReply findDanglingReference(ReplacedVersions versions) {
+    if (absentTargets.isEmpty()) {
+      return null;
+    }
+    long lastTid = context.state().get().getLastTid();
+    Refused refusal = null;
+    for (long oid :
+        DanglingReferences.findAddedTargets(footprint, absentTargets, store, versions, lastTid)) {
+      long deleteTid = -store.getCurrentTid(oid);
+      if (deleteTid > vote.snapshotTid()) {
+        return createConflict(oid, deleteTid);
+      }
+      refusal = refusal == null ? createDanglingRefusal(oid, deleteTid) : refusal;
+    }
+    return refusal;
+  }
+
+  private StoredMapValidation createMapValidation(MapFootprint map) {
+    return new StoredMapValidation(
+        store, context.state().get().getLastTid(), map, vote.snapshotTid());
+  }
+
+  private Refused createDanglingRefusal(long targetOid, long deleteTid) {
+    String absence = deleteTid > 0 ? "was deleted at TID " + deleteTid : "was never created";
+    return new Refused(
+        ErrorCode.DANGLING_REFERENCE,
+        "The commit adds a reference to object %s, which %s. Remove the reference, or refer to an object that exists"
+            .formatted(targetOid, footprint.deletesObject(targetOid) ? "it deletes" : absence));
+  }
+
+  private static Conflict createConflict(long oid, long tid) {
+    return new Conflict(new long[] {oid}, new long[] {tid}, false, tid);
+  }
+}

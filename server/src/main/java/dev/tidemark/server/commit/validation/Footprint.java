@@ -1,0 +1,89 @@
+package dev.tidemark.server.commit.validation;
+
+import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.server.commit.lock.LockSet;
+import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.tree.MapWrite;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/**
+ * What a vote writes and depends on, in the units in which {@link ConflictIndex} works.
+ *
+ * @param objectWrites the writes that replace an object, in ascending OID order. Of the map writes,
+ *     only those that create a map do
+ * @param deletedOids in ascending order, with the roots of deleted maps
+ * @param loggedWrites the writes that change something
+ * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read,
+ *     and found every node that apply may need
+ */
+public record Footprint(
+    Vote vote,
+    List<Write> objectWrites,
+    long[] deletedOids,
+    List<MapFootprint> maps,
+    List<Write> loggedWrites,
+    boolean readsVerified) {
+  /** {@code maps} has the decoded form of each map write of the vote. */
+  public static Footprint createFromVote(
+      Vote vote, List<MapFootprint> maps, boolean readsVerified) {
+    List<Write> objectWrites = new ArrayList<>(vote.writes().size());
+    List<Write> loggedWrites = new ArrayList<>(vote.writes().size());
+    int mapIndex = 0;
+    LongArrayList deletedOids = new LongArrayList(0);
+    for (Write write : vote.writes()) {
+      MapWrite mapWrite = write.isMapWrite() ? maps.get(mapIndex++).write() : null;
+      if (mapWrite == null || mapWrite.action().isCreate()) {
+        objectWrites.add(write);
+      }
+      if (mapWrite == null || !mapWrite.isReadOnly()) {
+        loggedWrites.add(write);
+      }
+      if (mapWrite == null
+          ? write.envelope() == null
+          : mapWrite.action() == MapWrite.Action.DELETE) {
+        deletedOids.add(write.oid());
+      }
+    }
+    return new Footprint(
+        vote, objectWrites, deletedOids.toLongArray(), maps, loggedWrites, readsVerified);
+  }
+
+  /** Every vote shares the marker's lock, so that none that was granted finishes in an import. */
+  private static long[] addImportMarker(long[] checkedOids) {
+    long[] sharedOids = Arrays.copyOf(checkedOids, checkedOids.length + 1);
+    sharedOids[checkedOids.length] = ImportMarker.OID;
+    return sharedOids;
+  }
+
+  public LockSet createLocks(ValidationContext context) {
+    long[] writtenOids = new long[objectWrites.size()];
+    Arrays.setAll(writtenOids, index -> objectWrites.get(index).oid());
+    LockSet locks =
+        LockSet.createFromOids(
+            writtenOids,
+            addImportMarker(vote.checkedOids()),
+            deletedOids,
+            vote.addedReferences(),
+            maps);
+    if (vote.checkedOids().length == 0) {
+      return locks;
+    }
+    // A store that is behind the snapshot cannot tell yet which objects are nodes.
+    LongFunction<ObjectKind> currentKinds =
+        vote.snapshotTid() > context.state().get().getLastTid()
+            ? _ -> ObjectKind.NODE
+            : context.store()::getCurrentKind;
+    return locks.withNodeLocks(vote.checkedOids(), currentKinds);
+  }
+
+  boolean deletesObject(long oid) {
+    return Arrays.binarySearch(deletedOids, oid) >= 0;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.tidemark.server.commit.validation;
+
+import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.tree.KeyOperations;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that the commits above a floor wrote (M2). The commit scheduler owns it.
+ *
+ * <p>It keeps many small generations, and drops the oldest whole. A vote searches only those that
+ * end after its snapshot. That is nearly always just the newest, which stays in the CPU's cache
+ * however far back the memory reaches.
+ *
+ * <p>A {@link Pin} keeps the floor down for a long transaction, up to a larger bound. Generations
+ * then grow with the memory, so that their number stays small.
+ */
+public final class RecentKeys {
+  private static final int GENERATION_COUNT = 32;
+
+  /** A key's ID and TID in a hash table that is half full, and its operation's offset. */
+  private static final int KEY_BYTES = 36;
+
+  private static final int WRITE_BYTES = 128;
+
+  /** Keeps the writes after {@code tid}. Equal only to itself. */
+  public static final class Pin {
+    private final long tid;
+
+    private Pin(long tid) {
+      this.tid = tid;
+    }
+  }
+
+  private record RecordedWrite(long tid, KeyOperations operations) {}
+
+  /** One generation's writes of one map. */
+  private static final class MapHistory {
+    final List<RecordedWrite> writes = new ArrayList<>(1);
+    long lastTid;
+    long lastAdditionTid;
+    long everyKeyTid;
+  }
+
+  private static final class Generation {
+    /** The last write of each key ID, and under the ID's complement the last addition. */
+    final Long2LongOpenHashMap keyTids;
+
+    final Long2ObjectOpenHashMap<MapHistory> maps = new Long2ObjectOpenHashMap<>();
+    long lastTid;
+    long sizeBytes;
+
+    Generation(int expectedKeyCount) {
+      keyTids = new Long2LongOpenHashMap(expectedKeyCount);
+    }
+  }
+
+  private final long capacityBytes;
+  private final long pinnedCapacityBytes;
+
+  /** In ascending TID order. */
+  private final SequencedSet<Pin> pins = new LinkedHashSet<>();
+
+  private final Deque<Generation> generations = new ArrayDeque<>(List.of(new Generation(0)));
+  private long sizeBytes;
+  private long floorTid;
+
+  RecentKeys(long capacityBytes, long pinnedCapacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.pinnedCapacityBytes = pinnedCapacityBytes;
+  }
+
+  /** Keeps the writes after {@code tid}, which does not descend from call to call. */
+  public Pin pinAfter(long tid) {
+    Pin pin = new Pin(tid);
+    pins.add(pin);
+    return pin;
+  }
+
+  public void unpin(@Nullable Pin pin) {
+    if (pin != null) {
+      pins.remove(pin);
+    }
+  }
+
+  /** Returns the TID above which every write is recorded. */
+  long getFloorTid() {
+    return floorTid;
+  }
+
+  void raiseFloor(long tid) {
+    floorTid = Math.max(floorTid, tid);
+  }
+
+  /** Records an applied write. TIDs ascend from call to call. */
+  void recordWrite(long tid, MapFootprint map) {
+    if (map.writesEveryKey()) {
+      recordEveryKey(tid, map.rootOid());
+      return;
+    }
+    if (map.write().isReadOnly()) {
+      return;
+    }
+    KeyOperations operations = map.write().operations();
+    long writeBytes =
+        WRITE_BYTES + operations.data().length + (long) KEY_BYTES * operations.getCount();
+    if (writeBytes > getCapacityFor(tid)) {
+      raiseFloor(tid);
+      return;
+    }
+    MapHistory history = prepareHistory(tid, map.rootOid(), writeBytes);
+    history.writes.add(new RecordedWrite(tid, operations));
+    Long2LongOpenHashMap keyTids = generations.getFirst().keyTids;
+    for (int index = 0; index < map.keyIds().length; index++) {
+      if (map.isAddition(index)) {
+        keyTids.put(~map.keyIds()[index], tid);
+        history.lastAdditionTid = tid;
+      } else {
+        keyTids.put(map.keyIds()[index], tid);
+      }
+    }
+  }
+
+  /**
+   * Records that any key of a map may have been written at {@code tid}, which may be an old TID.
+   */
+  void recordEveryKey(long tid, long rootOid) {
+    MapHistory history = prepareHistory(tid, rootOid, WRITE_BYTES);
+    history.everyKeyTid = Math.max(history.everyKeyTid, tid);
+  }
+
+  /**
+   * Returns the TID of a recorded write after the snapshot that {@code map} conflicts with, or 0.
+   */
+  long findConflictTid(MapFootprint map, long snapshotTid) {
+    for (Generation generation : generations) {
+      if (generation.lastTid <= snapshotTid) {
+        break;
+      }
+      MapHistory history = generation.maps.get(map.rootOid());
+      if (history == null || history.lastTid <= snapshotTid) {
+        continue;
+      }
+      if (map.writesEveryKey() || history.everyKeyTid > snapshotTid) {
+        return history.lastTid;
+      }
+      long tid =
+          Math.max(
+              findKeyConflict(generation, history, map, snapshotTid),
+              findRangeConflict(history, map, snapshotTid));
+      if (tid > snapshotTid) {
+        return tid;
+      }
+    }
+    return 0;
+  }
+
+  private static long findKeyConflict(
+      Generation generation, MapHistory history, MapFootprint map, long snapshotTid) {
+    long tid = 0;
+    for (int index = 0; index < map.keyIds().length; index++) {
+      tid = Math.max(tid, generation.keyTids.get(map.keyIds()[index]));
+      if (history.lastAdditionTid > snapshotTid && !map.isAddition(index)) {
+        tid = Math.max(tid, generation.keyTids.get(~map.keyIds()[index]));
+      }
+    }
+    return tid;
+  }
+
+  private static long findRangeConflict(MapHistory history, MapFootprint map, long snapshotTid) {
+    if (!map.hasRanges()) {
+      return 0;
+    }
+    for (RecordedWrite write : history.writes.reversed()) {
+      if (write.tid() <= snapshotTid) {
+        break;
+      }
+      if (map.write().checksKeyOf(write.operations())) {
+        return write.tid();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the size up to which the memory keeps a write at {@code tid}. */
+  private long getCapacityFor(long tid) {
+    return !pins.isEmpty() && tid > pins.getFirst().tid ? pinnedCapacityBytes : capacityBytes;
+  }
+
+  /** Makes room, and returns the map's history in the newest generation. */
+  private MapHistory prepareHistory(long tid, long rootOid, long addedBytes) {
+    Generation newest = generations.getFirst();
+    if (newest.sizeBytes + addedBytes > Math.max(capacityBytes, sizeBytes) / GENERATION_COUNT) {
+      long lastTid = newest.lastTid;
+      long maxKeyCount = capacityBytes / GENERATION_COUNT / KEY_BYTES;
+      newest = new Generation((int) Math.min(newest.keyTids.size(), maxKeyCount));
+      newest.lastTid = lastTid;
+      generations.addFirst(newest);
+    }
+    newest.lastTid = Math.max(newest.lastTid, tid);
+    newest.sizeBytes += addedBytes;
+    sizeBytes += addedBytes;
+    while (generations.size() > 1 && sizeBytes > getCapacityFor(generations.getLast().lastTid)) {
+      Generation dropped = generations.removeLast();
+      sizeBytes -= dropped.sizeBytes;
+      raiseFloor(dropped.lastTid);
+    }
+    MapHistory history = newest.maps.computeIfAbsent(rootOid, _ -> new MapHistory());
+    history.lastTid = Math.max(history.lastTid, tid);
+    return history;
+  }
+}
