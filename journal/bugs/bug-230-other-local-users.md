@@ -16,6 +16,8 @@ configuration would otherwise refuse its own user. Unix sockets with `SO_PEERCRE
 
 - **Traps.** A socket that its owner has closed is listed under user 0, while its messages can still be read: a user could send and close. And if the socket is gone, `sock_diag` returns a
   listener on its port. Both are refused, by the inode and by the state.
+- **Outgoing connections.** A leader sends its log to whoever listens at a member's address, which another user can take while that member is down. So a member also checks
+  the owner of each loopback listener to which it replicates. Clients do not check their server's user.
 - A refused connection gets the reason after its first message, and takes no permit from the connection limit.
 - **Cost.** A scraper or an application under another user needs certificates or `--insecure`.
 - **Tests.** `LocalUserTest`, which needs root; `SocketOwnersTest`.

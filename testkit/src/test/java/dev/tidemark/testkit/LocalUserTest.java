@@ -3,13 +3,11 @@ package dev.tidemark.testkit;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
@@ -24,12 +22,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.Channel;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +39,10 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalUserTest {
   private static final int OTHER_USER_ID = 65_534;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private interface ChannelOpener<C> {
+    C openChannel() throws IOException;
+  }
 
   private final String metricsAddress = FreePorts.findAddress();
   @TempDir Path directory;
@@ -81,22 +84,26 @@ class LocalUserTest {
     }
   }
 
+  /** A member starts each replication connection with its hello. */
   @Test
-  void replicationPortRefusesAnotherUser() throws Exception {
+  void memberTalksToNoOtherUserOnReplicationConnections() throws Exception {
     try (LocalCluster cluster =
-        LocalCluster.builder(directory)
-            .jvmOptions(_ -> List.of("-Dorg.slf4j.simpleLogger.log.dev.tidemark.replication=warn"))
-            .setting("storage.min_free_space", "0")
-            .create()) {
+        LocalCluster.builder(directory).setting("storage.min_free_space", "0").create()) {
       cluster.start();
-      ServerConfig config = cluster.getConfig(0);
-      try (Socket socket = connectAsOtherUser(config.getPeerListenAddress())) {
-        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      String address = cluster.getConfig(0).getPeerListenAddress();
+      try (Socket ownUser = SocketChannel.open(Addresses.resolve(address)).socket();
+          Socket otherUser = connectAsOtherUser(address)) {
+        assertThat(ownUser.getInputStream().read()).isNotEqualTo(-1);
+        assertThat(otherUser.getInputStream().read()).isEqualTo(-1);
       }
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(
-              () -> assertThat(cluster.getLogFile(0)).content().contains("user " + OTHER_USER_ID));
+
+      cluster.killServer(0);
+      try (ServerSocketChannel listener = openAsOtherUser(ServerSocketChannel::open)) {
+        listener.bind(Addresses.resolve(address));
+        try (SocketChannel accepted = listener.accept()) {
+          assertThat(accepted.socket().getInputStream().read()).isEqualTo(-1);
+        }
+      }
     }
   }
 
@@ -128,18 +135,21 @@ class LocalUserTest {
 
   private static Socket connectAsOtherUser(String address) throws IOException {
     InetSocketAddress target = Addresses.resolve(address);
-    // Loads the classes while their files are readable.
-    SocketChannel.open().close();
-    SocketChannel channel;
-    setFileSystemUser(OTHER_USER_ID);
-    try {
-      channel = SocketChannel.open();
-    } finally {
-      setFileSystemUser(0);
-    }
+    SocketChannel channel = openAsOtherUser(SocketChannel::open);
     channel.connect(target);
     channel.socket().setSoTimeout((int) TIMEOUT.toMillis());
     return channel.socket();
+  }
+
+  private static <C extends Channel> C openAsOtherUser(ChannelOpener<C> opener) throws IOException {
+    // Loads the classes while their files are readable.
+    opener.openChannel().close();
+    setFileSystemUser(OTHER_USER_ID);
+    try {
+      return opener.openChannel();
+    } finally {
+      setFileSystemUser(0);
+    }
   }
 
   /** Sets the user who owns the calling thread's new sockets. */

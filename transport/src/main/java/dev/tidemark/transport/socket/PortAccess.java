@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, boolean insecure) {
   private static final int ROOT_USER_ID = 0;
 
+  private interface OwnerLookup {
+    int getUserId() throws IOException;
+  }
+
   /**
    * Puts a {@link DatabaseCheck} before {@code handler}. Without certificates, only the database's
    * ID tells a client on another host that an address now leads to another database.
@@ -31,13 +35,26 @@ public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, 
 
   /** Returns why the user at the remote end of a connection is refused, or null. */
   public @Nullable String findUserRefusal(InetSocketAddress local, InetSocketAddress remote) {
+    return findOwnerRefusal(() -> SocketOwners.getOwner(remote, local));
+  }
+
+  /**
+   * Returns why the listener at a member's address, which another user may have taken, is refused.
+   */
+  public @Nullable String findListenerRefusal(InetSocketAddress address) {
+    return address.getAddress().isLoopbackAddress()
+        ? findOwnerRefusal(() -> SocketOwners.getListenerOwner(address))
+        : null;
+  }
+
+  private @Nullable String findOwnerRefusal(OwnerLookup lookup) {
     if (credentials != null || insecure) {
       return null;
     }
     int serverUserId = SocketOwners.getProcessUserId();
     String finding;
     try {
-      int userId = SocketOwners.getOwner(remote, local);
+      int userId = lookup.getUserId();
       if (userId == serverUserId || userId == ROOT_USER_ID) {
         return null;
       }

@@ -69,6 +69,21 @@ final class SocketOwners {
     return reply.getInt(USER_ID_OFFSET);
   }
 
+  /**
+   * Returns the user ID of the socket that listens on {@code address}.
+   *
+   * @throws IOException if there is none
+   */
+  static int getListenerOwner(InetSocketAddress address) throws IOException {
+    try {
+      // No connection has the port 0, so only a listener matches.
+      return querySocket(address, new InetSocketAddress(address.getAddress(), 0))
+          .getInt(USER_ID_OFFSET);
+    } catch (IOException _) {
+      return SocketTables.getListenerOwner(address);
+    }
+  }
+
   private static ByteBuffer querySocket(InetSocketAddress source, InetSocketAddress destination)
       throws IOException {
     Libc libc = new Libc();

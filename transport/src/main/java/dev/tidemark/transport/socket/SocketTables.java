@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Searches the kernel's listings of all TCP sockets, in time that grows with their number. */
 final class SocketTables {
@@ -24,11 +25,25 @@ final class SocketTables {
 
   /** See {@link SocketOwners#getOwner}. */
   static int getOwner(InetSocketAddress source, InetSocketAddress destination) throws IOException {
+    return findOwner((from, to) -> from.equals(source) && to.equals(destination));
+  }
+
+  /** See {@link SocketOwners#getListenerOwner}. */
+  static int getListenerOwner(InetSocketAddress address) throws IOException {
+    return findOwner(
+        (from, to) ->
+            to.getPort() == 0
+                && from.getPort() == address.getPort()
+                && (from.equals(address) || from.getAddress().isAnyLocalAddress()));
+  }
+
+  private static int findOwner(BiPredicate<InetSocketAddress, InetSocketAddress> filter)
+      throws IOException {
     for (Path file : FILES.stream().filter(Files::exists).toList()) {
       for (String line : Files.readString(file).lines().skip(1).toList()) {
         String[] columns = line.strip().split(" +", -1);
-        if (parseAddress(columns[SOURCE_COLUMN]).equals(source)
-            && parseAddress(columns[DESTINATION_COLUMN]).equals(destination)
+        if (filter.test(
+                parseAddress(columns[SOURCE_COLUMN]), parseAddress(columns[DESTINATION_COLUMN]))
             && !columns[INODE_COLUMN].equals("0")) {
           return Integer.parseUnsignedInt(columns[USER_ID_COLUMN]);
         }

@@ -21,6 +21,12 @@ class SocketOwnersTest {
           ? SocketOwners.getOwner(source, destination)
           : SocketTables.getOwner(source, destination);
     }
+
+    int getListenerOwner(InetSocketAddress address) throws IOException {
+      return this == SOCK_DIAG
+          ? SocketOwners.getListenerOwner(address)
+          : SocketTables.getListenerOwner(address);
+    }
   }
 
   /** The kernel lists a closed socket as root's, and its unread messages remain readable. */
@@ -46,6 +52,8 @@ class SocketOwnersTest {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       InetSocketAddress source = (InetSocketAddress) listener.getLocalSocketAddress();
       InetSocketAddress destination = new InetSocketAddress(listener.getInetAddress(), 1);
+
+      assertThat(lookup.getListenerOwner(source)).isEqualTo(SocketOwners.getProcessUserId());
 
       assertThatThrownBy(() -> lookup.getOwner(source, destination)).hasMessageContaining("closed");
     }

@@ -177,11 +177,9 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
             .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65536, 1 << 20))
             .setOption(ChannelOption.TCP_NODELAY, true);
         FrameHandler handler = handlerFactory.get();
-        String refusal = findUserRefusal(channel);
-        if (refusal != null) {
-          handler.onRefusal(channel.remoteAddress(), new IOException(refusal));
-          var _ = channel.close();
-          return;
+        PortAccess access = settings.access();
+        if (access != null) {
+          channel.pipeline().addLast(new UserCheck(access, handler));
         }
         channel.pipeline().addLast(new InputObserver(handler));
         if (tls != null) {
@@ -198,16 +196,6 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
         channel.pipeline().addLast(new SocketFrames(channel, handler));
       }
     };
-  }
-
-  /** Checks only an accepted connection, which has a parent. */
-  private @Nullable String findUserRefusal(Channel channel) {
-    PortAccess access = settings.access();
-    return access == null || channel.parent() == null
-        ? null
-        : access.findUserRefusal(
-            (InetSocketAddress) channel.localAddress(),
-            (InetSocketAddress) channel.remoteAddress());
   }
 
   /** Closes every connection and, except on the event loop, waits for the running task. */
