@@ -39,19 +39,20 @@ abstract class ReadOperation<T> extends Operation<T> {
   /** Notes a tick of {@code tickNanos} on a link that has completed its verification. */
   final void onTick(Link link, long tickNanos) {
     boolean queued = link.reads.isQueued(this);
-    if (link.hasProgressUpTo(queued ? link.getLastRequestId() : lastPrecedingRequestId)) {
+    boolean progressed =
+        link.hasProgressUpTo(queued ? link.getLastRequestId() : lastPrecedingRequestId);
+    // Without a lease, its request may still be unsent.
+    if (lastPrecedingRequestId == 0 && session.findLeasedGeneration() != null) {
+      lastPrecedingRequestId = link.getLastRequestId();
+      firstTickNanos = session.getNanos();
+    }
+    if (progressed) {
       postponeDeadline();
     } else if (lastPrecedingRequestId != 0
         && !queued
         && !session.heartbeat.isReceivingPartialMessage()
-        && !link.mayBeQueuedBehindUpload(firstTickNanos)) {
+        && !link.mayBeQueuedBehindUpload(firstTickNanos - 1)) {
       stalledNanos += tickNanos;
-    }
-    // Without a lease, its request may still be unsent.
-    if (lastPrecedingRequestId == 0 && session.findLeasedGeneration() != null) {
-      lastPrecedingRequestId = link.getLastRequestId();
-      firstTickNanos = session.getNanos() - tickNanos;
-      stalledNanos = queued ? 0 : tickNanos;
     }
   }
 
