@@ -34,6 +34,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Choosing and leaving a server](server-choice.md)
 - [Compression at the client](compression.md)
 - [Transport and TLS](transport.md)
+- [Streams with credit](streams.md)
 - [The server's side of the request path](server-request-path.md)
 - [What sets the render p99](scheduling.md)
 

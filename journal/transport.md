@@ -36,6 +36,8 @@ handshake asks for the chain and the key in separate calls.
 
 ## Memory for partly received messages
 
+[Streams with credit](streams.md) have superseded all three options.
+
 | Option | Outcome |
 |---|---|
 | Stop reading when the budget is used up | Rejected on paper: two half-received commits wait for each other forever. |

@@ -1,5 +1,7 @@
 # Bug 182: slow clients delay the others after a large commit
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of [bug 162's fix](bug-162-large-invalidation-livelock.md), which caused it.
 - **Symptom.** With `-Xmx1g` and 40 idle clients behind 15 Mbit/s, a commit of a million objects kept 10 local clients from committing for
   21 to 33 s, against 8 s before that fix. Some got `CommitOutcomeUnknownException`. No loss or wrong answer was seen.

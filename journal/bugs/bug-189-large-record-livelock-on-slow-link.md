@@ -1,5 +1,7 @@
 # Bug 189: slow receivers of a large invalidation evict each other
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of [bug 162's fix](bug-162-large-invalidation-livelock.md), which is incomplete.
 - **Symptom.** With `-Xmx1g`, 8 event loops and 70 idle clients behind 4 Mbit/s, no client served 430 s after a commit with a 2 MB record.
   The server had sent 210 MB where 140 MB suffice, and logged 41 eviction warnings. With `-Xmx4g` it logged none, and 58 served after 315 s.

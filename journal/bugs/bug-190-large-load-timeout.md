@@ -1,5 +1,7 @@
 # Bug 190: a large load timed out while its chunks arrived
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of slow links.
 - **Symptom.** At 6 Mbit/s, each load of a 16 MB object threw `UnavailableException` after 10 s. So did a concurrent load of 100 bytes.
 - **Cause.** Only a complete reply renewed a read's deadline.

@@ -1,5 +1,7 @@
 # Bug 204: a large load was repeated indefinitely
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of slow links. It was a regression of [bug 190](bug-190-large-load-timeout.md)'s fix.
 - **Symptom.** A load of 60 MB at 6 Mbit/s was still blocked after 421 s, while most of another client's loads of 2 MB failed.
 - **Cause.** The server disconnects the holder of a contended reply budget after 60 s. The client repeated the load, and its timeout

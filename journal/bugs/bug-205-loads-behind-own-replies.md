@@ -1,5 +1,7 @@
 # Bug 205: loads timed out behind the client's own replies
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of slow links.
 - **Symptom.** Of 200 concurrent loads of 1 MB at 100 Mbit/s, 83 threw `UnavailableException` while replies arrived at full speed.
 - **Cause.** [Bug 190](bug-190-large-load-timeout.md)'s fix counted each tick that completed a reply. With replies shorter than a tick,

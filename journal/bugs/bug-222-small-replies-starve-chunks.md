@@ -1,5 +1,7 @@
 # Bug 222: a client's small replies starved its load of an object above 64 KiB
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 - **Found by** an independent model-written test of loads on a rate-limited link.
 - **Symptom.** While 64 threads of one client kept loading 30 KB objects at 100 Mbit/s, its load of 200 KB threw `UnavailableException`.
 - **Cause.** `SocketConnection` framed a chunk only with under 48 KiB buffered and a socket that was not full. Unchunked replies refilled the buffer first.

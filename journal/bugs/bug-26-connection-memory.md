@@ -1,5 +1,7 @@
 # Bug 26: connections without the write role exhausted the heap
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 **Found by** independent model-written tests of the platform and of commits. Each of these ended a server: 9,900 silent connections, unread TLS
 key updates, unread replies to `ReadChanges`, and commands padded to 200 MB.
 

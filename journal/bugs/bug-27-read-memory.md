@@ -1,5 +1,7 @@
 # Bug 27: ordinary reads and the node cache exhausted the heap
 
+[Streams with credit](../streams.md) have replaced this fix. That entry names the tests that keep its scenarios.
+
 **Found by** independent model-written tests of commits and storage. Each of these ended a server with a small heap: 12 loads of 25 MiB, 3,000 calls of
 `changesSince`, audits of 30 MiB objects, and filling 10,000 empty maps.
 

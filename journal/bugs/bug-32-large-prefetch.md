@@ -24,5 +24,9 @@
   With the fix itself, one run of each of the first two had no reconnection.
 - **Cost.** A slow client's replies stay in the server's heap for longer.
 - **Test.** `SocketListenerTest`.
-- **Remainder.** The limit covers neither a proxy or router that buffers seconds of traffic, nor a server outside Linux. That needs acknowledgments of replies in the protocol.
-  Expected failure: `ReadWindowTest.repliesThatDelayPongsDoNotEndTheConnection`, whose scripted server delays pongs by 4 s.
+- **Remainder.** The limit covered neither a proxy or router that buffers seconds of traffic, nor a server outside Linux.
+
+## Credit
+
+[Streams with credit](../streams.md) bound the bytes in flight wherever they are buffered, and replace the socket option and the two windows.
+`CreditTest.repliesThatSaturateALinkDelayNoPongForLong` replaces the expected failure, whose scripted server delayed pongs by 4 s whatever the client did.
