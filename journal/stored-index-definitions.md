@@ -22,7 +22,7 @@ declaration, and no command could build or check an index.
 `KeyFunction` is serializable, so `SerializedLambda` names the method. `SymbolicFrame` runs its instructions on expressions, follows both
 sides of each forward jump, and inlines the application's own methods. `LibraryCalls` lists the JDK's methods that have an operator. Anything
 else is refused at the declaration, so the language can grow, and is never silently wrong. The first entry feared that paths "grow into an
-expression language". They did: 28 operators. `KeyTranslatorTest` compares each translation with the JVM's result on 100 generated records.
+expression language". They did: 28 operators. Static types [decide which comparisons are exact](bugs/bug-243-translated-keys-differ.md). `KeyTranslatorTest` compares each translation with the JVM's result on 100 generated records.
 
 ## Decisions
 

@@ -2,7 +2,6 @@ package dev.tidemark.objects;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,10 +134,11 @@ final class KeyEvaluator {
       case LESS -> encodeTruth((Long) first < (Long) last);
       case COMPARE -> Long.valueOf(Long.compare((Long) first, (Long) last));
       case NEGATE -> Long.valueOf(-(Long) first);
+      case NEGATE_INT -> Long.valueOf(-((Long) first).intValue());
       case MINIMUM -> Long.valueOf(Math.min((Long) first, (Long) last));
       case SIZE -> Long.valueOf(((List<?>) first).size());
       case ELEMENT -> ((List<?>) first).get(((Long) last).intValue());
-      case DISTINCT -> new ArrayList<>(new LinkedHashSet<>((List<?>) first));
+
       case LENGTH -> Long.valueOf(((String) first).length());
       case SUBSTRING ->
           ((String) first).substring(((Long) values.get(1)).intValue(), ((Long) last).intValue());

@@ -38,11 +38,12 @@ enum KeyOperator {
   LESS,
   COMPARE,
   NEGATE,
+  /** Negates in 32 bits, so that the lowest {@code int} stays as it is. */
+  NEGATE_INT,
   MINIMUM,
 
   SIZE,
   ELEMENT,
-  DISTINCT,
 
   LENGTH,
   SUBSTRING,

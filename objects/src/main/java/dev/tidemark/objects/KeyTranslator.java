@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * values. It decides what a call means: a component, a method of {@link LibraryCalls}, or a method
  * of the application, which a {@link SymbolicFrame} runs. It belongs to the calling thread.
  *
- * <p>A symbolic value is a {@code KeyExpression}, a {@link Closure}, or a Java object that is known
- * at the declaration, such as a {@code Locale}.
+ * <p>A symbolic value is a {@link TypedExpression}, a {@code KeyExpression} of null or a number, a
+ * {@link Closure}, or a Java object that is known at the declaration, such as a {@code Locale}.
  */
 final class KeyTranslator {
   /** These two limits end loops, recursion and the repeated doubling of an expression. */
@@ -48,6 +48,8 @@ final class KeyTranslator {
   private int instructionCount;
   private int callDepth;
   private int variableCount;
+  private boolean removesDuplicates;
+  private boolean readsSizeOrIndex;
 
   private KeyTranslator(Class<?> memberType, ClassLoader loader) {
     this.memberType = memberType;
@@ -56,13 +58,20 @@ final class KeyTranslator {
 
   /** Returns the expression of {@code function}, or throws an {@link UntranslatableException}. */
   static KeyExpression translateFunction(Class<?> memberType, KeyFunction<?, ?> function) {
-    return new KeyTranslator(memberType, function.getClass().getClassLoader())
-        .applyClosure(readClosure(function), KeyExpression.MEMBER);
+    KeyTranslator translator = new KeyTranslator(memberType, function.getClass().getClassLoader());
+    TypedExpression result =
+        translator.applyClosure(
+            readClosure(function), new TypedExpression(KeyExpression.MEMBER, memberType));
+    if (translator.removesDuplicates && translator.readsSizeOrIndex) {
+      throw new UntranslatableException("removes duplicates, and also calls size, get or getFirst");
+    }
+    return result.expression();
   }
 
   /** Returns the expression of a symbolic value that is data. */
   static KeyExpression toExpression(Object value) {
     return switch (value) {
+      case TypedExpression typed -> toExpression(typed.expression());
       case KeyExpression expression -> {
         if (expression.streamNodes().skip(MAX_NODE_COUNT).findAny().isPresent()) {
           throw new UntranslatableException("has over %s operations".formatted(MAX_NODE_COUNT));
@@ -81,21 +90,49 @@ final class KeyTranslator {
   }
 
   /** Returns the result of the symbolic {@code function} for {@code argument}. */
-  KeyExpression applyClosure(Object function, KeyExpression argument) {
+  TypedExpression applyClosure(Object function, TypedExpression argument) {
     if (!(function instanceof Closure closure)) {
       throw new UntranslatableException("passes a function that is no lambda of its own code");
     }
     List<Object> arguments = new ArrayList<>(closure.capturedValues());
     arguments.add(argument);
-    return toExpression(callMethod(closure.method(), arguments));
+    return TypedExpression.fromValue(callMethod(closure.method(), arguments));
   }
 
   /** Returns the joined lists that {@code body} gives for the elements of {@code list}. */
-  KeyExpression mapElements(KeyExpression list, UnaryOperator<KeyExpression> body) {
+  TypedExpression mapElements(TypedExpression list, UnaryOperator<TypedExpression> body) {
     int number = ++variableCount;
-    KeyExpression results = body.apply(KeyExpression.createVariable(number));
+    TypedExpression results =
+        body.apply(
+            new TypedExpression(KeyExpression.createVariable(number), list.getTypeArgument(0)));
     variableCount--;
-    return KeyExpression.createNode(KeyOperator.FLAT_MAP, Integer.toString(number), list, results);
+    return TypedExpression.createList(
+        KeyExpression.createNode(
+            KeyOperator.FLAT_MAP,
+            Integer.toString(number),
+            list.expression(),
+            results.expression()),
+        results.getTypeArgument(0));
+  }
+
+  /**
+   * Notes a removal of duplicates. It has no operator, because stored records lack Java's {@code
+   * equals}, and an index ignores repeated keys. Only a size or an index could show the difference.
+   */
+  void recordDuplicateRemoval() {
+    removesDuplicates = true;
+  }
+
+  void recordSizeOrIndexRead() {
+    readsSizeOrIndex = true;
+  }
+
+  /** Returns {@code component} of the symbolic record {@code source}. */
+  static TypedExpression readComponent(Object source, RecordComponent component) {
+    TypedExpression typed = TypedExpression.fromValue(source);
+    return new TypedExpression(
+        ComponentExpressions.readComponent(typed.expression(), component),
+        ResolvedType.resolveComponent(component, ResolvedType.listArguments(typed.type())));
   }
 
   /** Returns the result of a call. The receiver, if any, is the first of {@code arguments}. */
@@ -109,8 +146,10 @@ final class KeyTranslator {
             "creates a %s without a record's canonical constructor"
                 .formatted(owner.getSimpleName()));
       }
-      return ComponentExpressions.constructRecord(
-          owner, arguments.stream().map(KeyTranslator::toExpression).toList());
+      return new TypedExpression(
+          ComponentExpressions.constructRecord(
+              owner, arguments.stream().map(KeyTranslator::toExpression).toList()),
+          owner);
     }
     if (isLibraryClass(owner) || (owner.isEnum() && method.name().matches("name|equals"))) {
       return LibraryCalls.translateCall(this, owner, method, arguments);
@@ -118,13 +157,19 @@ final class KeyTranslator {
     if (method.isStatic() || method.name().startsWith("lambda$") || owner.isEnum()) {
       return runMethod(owner, method, arguments);
     }
-    Class<?> receiverType = arguments.getFirst().equals(KeyExpression.MEMBER) ? memberType : owner;
+    boolean isMember =
+        arguments.getFirst() instanceof TypedExpression receiver
+            && receiver.expression().equals(KeyExpression.MEMBER);
+    Class<?> receiverType = isMember ? memberType : owner;
     List<Object> results =
         streamRecordTypes(receiverType, method)
             .map(type -> callRecordMethod(type, owner, method, arguments))
-            .distinct()
             .toList();
-    if (results.size() != 1) {
+    if (results.stream()
+            .map(result -> result instanceof TypedExpression typed ? typed.expression() : result)
+            .distinct()
+            .count()
+        != 1) {
       throw new UntranslatableException(
           "calls %s, which differs between the types that implement it".formatted(method));
     }
@@ -153,8 +198,7 @@ final class KeyTranslator {
     Optional<RecordComponent> component =
         ComponentExpressions.findComponent(recordType, method.name());
     if (component.isPresent() && method.signature().parameterCount() == 0) {
-      return ComponentExpressions.readComponent(
-          toExpression(arguments.getFirst()), component.get());
+      return readComponent(arguments.getFirst(), component.get());
     }
     Class<?> implementingType =
         Stream.concat(

@@ -10,6 +10,7 @@ import static dev.tidemark.objects.KeyExpression.createNode;
 
 import dev.tidemark.objects.KeyTranslator.MethodName;
 import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -51,7 +52,10 @@ final class LibraryCalls {
     if (result == null) {
       throw new UntranslatableException("calls " + method);
     }
-    return result;
+    return result instanceof KeyExpression text
+            && method.signature().returnType().equals(ConstantDescs.CD_String)
+        ? new TypedExpression(text, String.class)
+        : result;
   }
 
   private @Nullable Object findResult(String className) {
@@ -65,7 +69,9 @@ final class LibraryCalls {
 
   private @Nullable Object findOtherResult(String className) {
     return switch (className + "." + selector) {
-      case "Words.splitText/1" -> createNode(KeyOperator.WORDS, Words.VERSION, getOperand(0));
+      case "Words.splitText/1" ->
+          TypedExpression.createList(
+              createNode(KeyOperator.WORDS, Words.VERSION, getOperand(0)), String.class);
       case "Words.createKey/1" -> createNode(KeyOperator.WORD, Words.VERSION, getOperand(0));
       case "Integer.valueOf/1", "Long.valueOf/1", "Double.valueOf/1", "Boolean.valueOf/1" ->
           hasPrimitiveParameter() ? arguments.getFirst() : null;
@@ -74,17 +80,16 @@ final class LibraryCalls {
           "Long.longValue/1",
           "Double.doubleValue/1",
           "Boolean.booleanValue/1",
-          "Enum.name/1",
-          "UUID.toString/1",
-          "URI.toString/1",
-          "LocalDate.toString/1",
           "Objects.requireNonNull/1",
           "Objects.requireNonNull/2" ->
           arguments.getFirst();
-      case "Enum.equals/2" -> createEquality(getOperand(1));
-      case "Objects.isNull/1" -> getOperand(0).selectByNull(TRUE, FALSE);
-      case "Objects.nonNull/1" -> getOperand(0).selectByNull(FALSE, TRUE);
-      case "Objects.requireNonNullElse/2" -> createFallback();
+      case "Enum.name/1", "UUID.toString/1", "URI.toString/1", "LocalDate.toString/1" ->
+          getOperand(0);
+      case "Enum.equals/2" -> createEquality();
+      case "Objects.isNull/1" -> getTyped(0).toNullTestOperand().selectByNull(TRUE, FALSE);
+      case "Objects.nonNull/1" -> getTyped(0).toNullTestOperand().selectByNull(FALSE, TRUE);
+      case "Objects.requireNonNullElse/2" ->
+          createFallback(getTyped(0).toNullTestOperand(), getTyped(0).type());
       case "Math.min/2" ->
           Set.of(ConstantDescs.CD_int, ConstantDescs.CD_long)
                   .contains(method.signature().returnType())
@@ -107,7 +112,7 @@ final class LibraryCalls {
       case "length/1" -> createLength(getOperand(0));
       case "isEmpty/1" -> createIsZero(createLength(getOperand(0)));
       case "isBlank/1" -> createIsZero(createLength(createNode(KeyOperator.STRIP, getOperand(0))));
-      case "equals/2" -> createEquality(getOperand(1));
+      case "equals/2" -> createEquality();
       case "substring/2" ->
           createNode(
               KeyOperator.SUBSTRING, getOperand(0), getOperand(1), createLength(getOperand(0)));
@@ -116,7 +121,9 @@ final class LibraryCalls {
       case "split/2" ->
           arguments.getLast() instanceof String regex
                   && !UNICODE_DEPENDENT_SYNTAX.matcher(regex).find()
-              ? createNode(KeyOperator.SPLIT, Pattern.compile(regex).pattern(), getOperand(0))
+              ? TypedExpression.createList(
+                  createNode(KeyOperator.SPLIT, Pattern.compile(regex).pattern(), getOperand(0)),
+                  String.class)
               : null;
       default -> null;
     };
@@ -124,56 +131,48 @@ final class LibraryCalls {
 
   private @Nullable Object findOptionalResult() {
     return switch (selector) {
-      case "of/1", "ofNullable/1", "get/1", "orElseThrow/1" -> getOperand(0);
-      case "empty/0" -> NULL;
-      case "orElse/2" -> createFallback();
+      case "of/1", "ofNullable/1" -> wrapInOptional(getTyped(0));
+      case "get/1", "orElseThrow/1" -> getContent();
+      case "empty/0" -> TypedExpression.createOptional(NULL, Void.class);
+      case "orElse/2" -> createFallback(getOperand(0), getContent().type());
       case "isPresent/1" -> getOperand(0).selectByNull(FALSE, TRUE);
       case "isEmpty/1" -> getOperand(0).selectByNull(TRUE, FALSE);
-      case "map/2", "flatMap/2" -> getOperand(0).selectByNull(NULL, applyFunction(getOperand(0)));
-      case "filter/2" ->
-          getOperand(0)
-              .selectByNull(NULL, createIf(applyFunction(getOperand(0)), getOperand(0), NULL));
-      case "stream/1" -> getOperand(0).selectByNull(EMPTY_LIST, createList(getOperand(0)));
+      case "map/2" -> selectIfPresent(NULL, wrapInOptional(applyFunction(getContent())));
+      case "flatMap/2" -> selectIfPresent(NULL, applyFunction(getContent()));
+      case "filter/2" -> selectIfPresent(NULL, filterValue(getContent(), getTyped(0), NULL));
+      case "stream/1" -> selectIfPresent(EMPTY_LIST, createList(List.of(getContent())));
       default -> null;
     };
   }
 
   private @Nullable Object findListResult(String className) {
-    if (method.name().equals("of") || method.name().equals("copyOf")) {
-      KeyExpression list =
-          method.name().equals("copyOf")
-                  || (arguments.size() == 1 && method.signature().parameterType(0).isArray())
-              ? getOperand(0)
-              : createList(
-                  arguments.stream()
-                      .map(KeyTranslator::toExpression)
-                      .toArray(KeyExpression[]::new));
-      return switch (className) {
-        case "Set" -> createNode(KeyOperator.DISTINCT, list);
-        case "List", "Stream" -> list;
-        default -> null;
-      };
+    if (method.name().equals("of") && !className.equals("Arrays")) {
+      return arguments.size() == 1 && method.signature().parameterType(0).isArray()
+          ? getTyped(0)
+          : createList(arguments.stream().map(TypedExpression::fromValue).toList());
     }
     return switch (selector) {
-      case "stream/1", "toList/1", "asList/1" -> getOperand(0);
-      case "distinct/1" -> createNode(KeyOperator.DISTINCT, getOperand(0));
+      case "stream/1", "toList/1", "asList/1" -> getTyped(0);
+      case "copyOf/1" -> className.equals("Set") ? removeDuplicates() : getTyped(0);
+      case "distinct/1" -> removeDuplicates();
       case "collect/2" ->
           arguments.getLast().equals(Set.class)
-              ? createNode(KeyOperator.DISTINCT, getOperand(0))
-              : (arguments.getLast().equals(List.class) ? getOperand(0) : null);
-      case "size/1" -> createNode(KeyOperator.SIZE, getOperand(0));
+              ? removeDuplicates()
+              : (arguments.getLast().equals(List.class) ? getTyped(0) : null);
+      case "size/1" -> createNode(KeyOperator.SIZE, getIndexedList().expression());
       case "isEmpty/1" -> createIsZero(createNode(KeyOperator.SIZE, getOperand(0)));
-      case "get/2" -> createNode(KeyOperator.ELEMENT, getOperand(0), getOperand(1));
-      case "getFirst/1" -> createNode(KeyOperator.ELEMENT, getOperand(0), createInteger(0));
+      case "get/2" -> getIndexedList().readElement(getOperand(1));
+      case "getFirst/1" -> getIndexedList().readElement(createInteger(0));
       case "concat/2" ->
-          translator.mapElements(createList(getOperand(0), getOperand(1)), list -> list);
+          translator.mapElements(createList(List.of(getTyped(0), getTyped(1))), list -> list);
       case "map/2" ->
-          translator.mapElements(getOperand(0), element -> createList(applyFunction(element)));
-      case "flatMap/2" -> translator.mapElements(getOperand(0), this::applyFunction);
+          translator.mapElements(
+              getTyped(0), element -> createList(List.of(applyFunction(element))));
+      case "flatMap/2" -> translator.mapElements(getTyped(0), this::applyFunction);
       case "filter/2" ->
           translator.mapElements(
-              getOperand(0),
-              element -> createIf(applyFunction(element), createList(element), EMPTY_LIST));
+              getTyped(0),
+              element -> filterValue(element, createList(List.of(element)), EMPTY_LIST));
       default -> null;
     };
   }
@@ -188,22 +187,63 @@ final class LibraryCalls {
     return createNode(operator, Integer.toString(CaseMapping.VERSION), getOperand(0));
   }
 
-  private KeyExpression createFallback() {
-    return getOperand(0).selectByNull(getOperand(1), getOperand(0));
+  private TypedExpression createFallback(KeyExpression value, Type type) {
+    return new TypedExpression(
+        value.selectByNull(getOperand(1), value),
+        TypedExpression.mergeTypes(type, getTyped(1).type()));
   }
 
-  private KeyExpression createEquality(KeyExpression other) {
-    return createNode(KeyOperator.EQUALS, getOperand(0), other);
+  private KeyExpression createEquality() {
+    return getTyped(0).createEquality(getTyped(1), /* isIdentity= */ false);
   }
 
-  private KeyExpression selectFromPairs(int indexInPair) {
+  private TypedExpression selectFromPairs(int indexInPair) {
+    Type type = getTyped(0).getTypeArgument(indexInPair);
     return translator.mapElements(
-        getOperand(0),
-        pair -> createList(createNode(KeyOperator.ELEMENT, pair, createInteger(indexInPair))));
+        getTyped(0),
+        pair ->
+            TypedExpression.createList(
+                createNode(
+                    KeyOperator.LIST, pair.readElement(createInteger(indexInPair)).expression()),
+                type));
   }
 
-  private KeyExpression applyFunction(KeyExpression argument) {
+  /** Returns {@code ifPresent}, or {@code ifEmpty} if the receiver is an empty {@code Optional}. */
+  private TypedExpression selectIfPresent(KeyExpression ifEmpty, TypedExpression ifPresent) {
+    return new TypedExpression(
+        getOperand(0).selectByNull(ifEmpty, ifPresent.expression()), ifPresent.type());
+  }
+
+  /**
+   * Returns {@code ifTrue} or {@code ifFalse}, by the result of the predicate for {@code value}.
+   */
+  private TypedExpression filterValue(
+      TypedExpression value, TypedExpression ifTrue, KeyExpression ifFalse) {
+    return new TypedExpression(
+        createIf(applyFunction(value).expression(), ifTrue.expression(), ifFalse), ifTrue.type());
+  }
+
+  private TypedExpression removeDuplicates() {
+    translator.recordDuplicateRemoval();
+    return getTyped(0);
+  }
+
+  private TypedExpression getIndexedList() {
+    translator.recordSizeOrIndexRead();
+    return getTyped(0);
+  }
+
+  private TypedExpression applyFunction(TypedExpression argument) {
     return translator.applyClosure(arguments.getLast(), argument);
+  }
+
+  /** Returns the content of the receiver, which is an {@code Optional}. */
+  private TypedExpression getContent() {
+    return new TypedExpression(getOperand(0), getTyped(0).getTypeArgument(0));
+  }
+
+  private TypedExpression getTyped(int index) {
+    return TypedExpression.fromValue(arguments.get(index));
   }
 
   private KeyExpression getOperand(int index) {
@@ -222,7 +262,18 @@ final class LibraryCalls {
     return createNode(KeyOperator.EQUALS, number, createInteger(0));
   }
 
-  private static KeyExpression createList(KeyExpression... elements) {
-    return createNode(KeyOperator.LIST, elements);
+  private static TypedExpression wrapInOptional(TypedExpression content) {
+    return TypedExpression.createOptional(content.toNullTestOperand(), content.type());
+  }
+
+  private static TypedExpression createList(List<TypedExpression> elements) {
+    return TypedExpression.createList(
+        new KeyExpression(
+            KeyOperator.LIST,
+            elements.stream().map(TypedExpression::expression).toList(),
+            List.of()),
+        elements.stream()
+            .map(TypedExpression::type)
+            .reduce(Void.class, TypedExpression::mergeTypes));
   }
 }

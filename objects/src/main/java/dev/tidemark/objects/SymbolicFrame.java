@@ -27,6 +27,7 @@ import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Field;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -106,16 +107,33 @@ final class SymbolicFrame {
       return runFrom(targetIndex);
     }
     boolean isBinary = opcode.name().startsWith("IF_");
-    KeyExpression right = isBinary ? popExpression() : KeyExpression.FALSE;
-    KeyExpression left = popExpression();
-    KeyExpression jumped = toExpression(new SymbolicFrame(this).runFrom(targetIndex));
-    KeyExpression continued = toExpression(runFrom(index + 1));
-    KeyExpression isEqual = KeyExpression.createNode(KeyOperator.EQUALS, left, right);
-    KeyExpression isLess = KeyExpression.createNode(KeyOperator.LESS, left, right);
-    KeyExpression isGreater = KeyExpression.createNode(KeyOperator.LESS, right, left);
+    TypedExpression right = isBinary ? popTyped() : TypedExpression.fromValue(0);
+    TypedExpression left = popTyped();
+    TypedExpression jumped =
+        TypedExpression.fromValue(new SymbolicFrame(this).runFrom(targetIndex));
+    TypedExpression continued = TypedExpression.fromValue(runFrom(index + 1));
+    return new TypedExpression(
+        selectBranch(opcode, left, right, jumped.expression(), continued.expression()),
+        TypedExpression.mergeTypes(jumped.type(), continued.type()));
+  }
+
+  private static KeyExpression selectBranch(
+      Opcode opcode,
+      TypedExpression left,
+      TypedExpression right,
+      KeyExpression jumped,
+      KeyExpression continued) {
+    KeyExpression isEqual =
+        opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE
+            ? left.createEquality(right, /* isIdentity= */ true)
+            : KeyExpression.createNode(KeyOperator.EQUALS, left.expression(), right.expression());
+    KeyExpression isLess =
+        KeyExpression.createNode(KeyOperator.LESS, left.expression(), right.expression());
+    KeyExpression isGreater =
+        KeyExpression.createNode(KeyOperator.LESS, right.expression(), left.expression());
     return switch (opcode) {
-      case IFNULL -> left.selectByNull(jumped, continued);
-      case IFNONNULL -> left.selectByNull(continued, jumped);
+      case IFNULL -> left.toNullTestOperand().selectByNull(jumped, continued);
+      case IFNONNULL -> left.toNullTestOperand().selectByNull(continued, jumped);
       case IFEQ, IF_ICMPEQ, IF_ACMPEQ -> KeyExpression.createIf(isEqual, jumped, continued);
       case IFNE, IF_ICMPNE, IF_ACMPNE -> KeyExpression.createIf(isEqual, continued, jumped);
       case IFLT, IF_ICMPLT -> KeyExpression.createIf(isLess, jumped, continued);
@@ -149,7 +167,8 @@ final class SymbolicFrame {
       case DUP -> stack.add(stack.getLast());
       case POP -> popValue();
       case NEW -> stack.add(opcode);
-      case INEG, LNEG -> stack.add(KeyExpression.createNode(KeyOperator.NEGATE, popExpression()));
+      case INEG -> stack.add(KeyExpression.createNode(KeyOperator.NEGATE_INT, popExpression()));
+      case LNEG -> stack.add(KeyExpression.createNode(KeyOperator.NEGATE, popExpression()));
       case LCMP -> {
         KeyExpression right = popExpression();
         stack.add(KeyExpression.createNode(KeyOperator.COMPARE, popExpression(), right));
@@ -158,11 +177,11 @@ final class SymbolicFrame {
         if (!(popValue() instanceof Integer length)) {
           throw new UntranslatableException("creates an array of a variable length");
         }
-        stack.add(createList(Collections.nCopies(length, KeyExpression.NULL)));
+        stack.add(createList(Collections.nCopies(length, KeyExpression.NULL), Void.class));
       }
       case AALOAD -> {
         KeyExpression elementIndex = popExpression();
-        stack.add(KeyExpression.createNode(KeyOperator.ELEMENT, popExpression(), elementIndex));
+        stack.add(popTyped().readElement(elementIndex));
       }
       case AASTORE -> initializeElement();
       default -> throw createOpcodeException(opcode);
@@ -172,18 +191,20 @@ final class SymbolicFrame {
   /** Accepts only an array initializer, which keeps the array on the stack. */
   @SuppressWarnings("ReferenceEquality")
   private void initializeElement() {
-    KeyExpression element = popExpression();
+    TypedExpression element = popTyped();
     if (!(popValue() instanceof Integer elementIndex)
-        || !(popValue() instanceof KeyExpression array)
-        || array.operator() != KeyOperator.LIST
+        || !(popValue() instanceof TypedExpression array)
+        || array.expression().operator() != KeyOperator.LIST
         || stack.isEmpty()
         || stack.getLast() != array
         || valueBySlot.values().stream().anyMatch(value -> value == array)) {
       throw new UntranslatableException("changes an array");
     }
-    List<KeyExpression> elements = new ArrayList<>(array.operands());
-    elements.set(elementIndex, element);
-    stack.set(stack.size() - 1, createList(elements));
+    List<KeyExpression> elements = new ArrayList<>(array.expression().operands());
+    elements.set(elementIndex, element.expression());
+    stack.set(
+        stack.size() - 1,
+        createList(elements, TypedExpression.mergeTypes(array.getTypeArgument(0), element.type())));
   }
 
   private void runCall(InvokeInstruction call) {
@@ -229,7 +250,8 @@ final class SymbolicFrame {
     if (!CONCATENATED_TYPES.containsAll(call.typeSymbol().parameterList())) {
       throw new UntranslatableException("concatenates a value that is no String, int or long");
     }
-    return createConcatenation(constants.iterator(), values.iterator());
+    return new TypedExpression(
+        createConcatenation(constants.iterator(), values.iterator()), String.class);
   }
 
   /** The first of {@code constants} is the recipe of {@code StringConcatFactory}. */
@@ -253,7 +275,7 @@ final class SymbolicFrame {
     String description = "uses the field %s.%s".formatted(owner.getSimpleName(), name);
     if (instruction.opcode() == Opcode.GETFIELD) {
       return ComponentExpressions.findComponent(owner, name)
-          .map(component -> ComponentExpressions.readComponent(popExpression(), component))
+          .map(component -> KeyTranslator.readComponent(popValue(), component))
           .orElseThrow(() -> new UntranslatableException(description));
     }
     try {
@@ -288,6 +310,10 @@ final class SymbolicFrame {
     return toExpression(popValue());
   }
 
+  private TypedExpression popTyped() {
+    return TypedExpression.fromValue(popValue());
+  }
+
   private List<Object> popValues(int count) {
     List<Object> top = stack.subList(stack.size() - count, stack.size());
     List<Object> values = List.copyOf(top);
@@ -295,8 +321,9 @@ final class SymbolicFrame {
     return values;
   }
 
-  private static KeyExpression createList(List<KeyExpression> elements) {
-    return new KeyExpression(KeyOperator.LIST, elements, List.of());
+  private static TypedExpression createList(List<KeyExpression> elements, Type elementType) {
+    return TypedExpression.createList(
+        new KeyExpression(KeyOperator.LIST, elements, List.of()), elementType);
   }
 
   private static UntranslatableException createOpcodeException(Opcode opcode) {

@@ -263,6 +263,60 @@ class KeyTranslatorTest {
   }
 
   @Test
+  void sizeOrIndexAfterRemovingDuplicatesIsRefused() {
+    assertRefused(post -> "" + Set.copyOf(post.reviewers()).size(), "removes duplicates");
+    assertRefused(
+        post -> post.reviewers().stream().distinct().toList().get(1).name(), "removes duplicates");
+    assertKeysMatch(boolean.class, post -> Set.copyOf(post.reviewers()).isEmpty());
+  }
+
+  @Test
+  @SuppressWarnings({"NullOptional", "OptionalMapToOptional"})
+  void emptyOptionalIsNeverTakenForNull() {
+    String reason = "compares an Optional with null";
+    assertRefused(post -> Objects.isNull(post.editor()) ? "null" : "set", reason);
+    assertRefused(post -> post.editor() == null ? "null" : "set", reason);
+    assertRefused(post -> null == post.editor().map(Author::name) ? "null" : "set", reason);
+    assertRefused(
+        post ->
+            post.editor().map(_ -> Optional.ofNullable(post.subtitle())).isPresent() ? "a" : "b",
+        reason);
+    assertRefused(
+        post -> Stream.of(post.editor()).filter(Objects::nonNull).toList().isEmpty() ? "a" : "b",
+        reason);
+    assertKeysMatch(
+        String.class,
+        post -> post.editor().flatMap(_ -> Optional.ofNullable(post.subtitle())).orElse("none"));
+    assertListsMatch(
+        String.class,
+        post ->
+            Stream.of(post.editor())
+                .flatMap(Optional::stream)
+                .map(Author::name)
+                .filter(Objects::nonNull)
+                .toList());
+  }
+
+  @Test
+  @SuppressWarnings({"EqualsIncompatibleType", "ReferenceEquality"})
+  void comparisonThatStoredValuesCannotDecideIsRefused() {
+    assertRefused(post -> "DRAFT".equals(post.status()) ? "a" : "b", "with equals");
+    assertRefused(post -> post.author() == post.editor().orElse(null) ? "a" : "b", "with ==");
+    assertKeysMatch(boolean.class, post -> "DRAFT".equals(post.status().name()));
+    assertKeysMatch(boolean.class, post -> post.status().equals(Status.DRAFT));
+    assertKeysMatch(boolean.class, post -> null == post.subtitle());
+    assertListsMatch(
+        String.class,
+        post -> post.countByLanguage().keySet().stream().filter("en"::equals).toList());
+  }
+
+  @Test
+  void negationOfTheLowestIntOverflowsAsInJava() {
+    int lowest = Integer.parseInt("-2147483648");
+    assertKeysMatch(int.class, post -> -Math.min(post.number(), lowest));
+  }
+
+  @Test
   void caseMappingIgnoresCharactersOfLaterUnicodeVersions() {
     // Unicode 8 added the lower case of Cherokee, whose upper case is older.
     assertThat(CaseMapping.toLowerCase("ÄᎠB", 7)).isEqualTo("äᎠb");
