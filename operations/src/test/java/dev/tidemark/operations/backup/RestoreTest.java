@@ -13,6 +13,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.TestTimes;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.server.command.ExitCode;
@@ -272,7 +273,7 @@ class RestoreTest {
       server.setClockOffset(Duration.ofHours(-1));
       server.restart();
       storeRoot(server);
-      Instant targetTime = Instant.now();
+      Instant targetTime = TestTimes.readPastTime();
       long laterTid = storeRoot(server);
       server.setClockOffset(Duration.ZERO);
       server.restart();
@@ -294,7 +295,7 @@ class RestoreTest {
                 original, InstantSource.offset(InstantSource.system(), Duration.ofHours(-1)));
         TidemarkClient client = builder.connect()) {
       storeRoot(client);
-      targetTime = Instant.now();
+      targetTime = TestTimes.readPastTime();
       laterTid = storeRoot(client);
     }
     try (EmbeddedServer server = EmbeddedServer.start(original, Map.of())) {

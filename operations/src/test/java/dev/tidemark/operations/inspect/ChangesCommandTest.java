@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.TestTimes;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -55,7 +56,7 @@ class ChangesCommandTest {
       server.restart();
       try (TidemarkClient client = server.createClientBuilder().connect()) {
         commitWithLabel(client, "draft");
-        Instant since = Instant.now();
+        Instant since = TestTimes.readPastTime();
         commitWithLabel(client, "publish");
 
         assertThat(
