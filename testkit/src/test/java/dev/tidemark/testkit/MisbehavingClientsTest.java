@@ -2,6 +2,7 @@ package dev.tidemark.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
@@ -9,6 +10,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ControlHello;
+import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
@@ -19,6 +21,7 @@ import dev.tidemark.protocol.wire.EncodedMessage;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;
@@ -95,6 +98,20 @@ class MisbehavingClientsTest {
           .write(new byte[] {'T', 'D', 'M', 'K', 0, 1, 0, 2, 0, 0, 0}, 0, index % 12);
     }
     assertThat(cluster.findStatus(0)).isPresent();
+  }
+
+  @Test
+  void idleSessionsUpToTheConnectionLimitFit() throws IOException {
+    FrameWriter writer = new FrameWriter(new BufferCache());
+    writer.tryWriteMessage(0, new Hello("idle", null), Frames.MAX_PAYLOAD_BYTES);
+    byte[] hello = writer.takeBytes();
+    for (int index = 0; index < 9_900; index++) {
+      Socket socket = openSocket();
+      socket.getOutputStream().write(hello);
+      assertThat(socket.getInputStream().readNBytes(Preamble.BYTES)).hasSize(Preamble.BYTES);
+    }
+
+    await().atMost(TIMEOUT).until(() -> cluster.findStatus(0).orElseThrow().clientCount() > 9_900);
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.wire.Lane;
-import dev.tidemark.server.session.read.PartSender;
+import dev.tidemark.server.session.read.LargeVersionQueue;
 import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.session.read.VersionParts;
 import dev.tidemark.storage.DamagedRecordException;
@@ -17,9 +17,7 @@ import dev.tidemark.transport.Connection;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,6 @@ final class LoadQueue {
   private static final int VERSION_HEADER_BYTES = 3 * Long.BYTES;
   private static final int REQUEST_OVERHEAD_BYTES = 64;
   private static final int MAX_DISK_READS = 16;
-  private static final int MAX_TRANSFERS = 4;
 
   /** Twice what a client keeps open. */
   private static final int MAX_QUEUED_OIDS = 2 * Limits.MAX_OPEN_READ_OIDS;
@@ -52,8 +49,7 @@ final class LoadQueue {
 
   private record Reply(Message message) implements DiskResult {}
 
-  private record LargeVersion(Request request, long oid, VersionParts parts)
-      implements DiskResult {}
+  private record LargeVersion(VersionParts parts) implements DiskResult {}
 
   private record Unreadable() implements DiskResult {}
 
@@ -98,7 +94,7 @@ final class LoadQueue {
     }
 
     boolean canContinue() {
-      return hasNext() && largeCount < MAX_TRANSFERS;
+      return hasNext() && largeCount < LargeVersionQueue.MAX_TRANSFERS;
     }
   }
 
@@ -110,8 +106,7 @@ final class LoadQueue {
   private final Runnable onProgress;
   private final ReadQueues.Clients reads;
   private final Queue<Request> requests = new ArrayDeque<>(0);
-  private final Queue<LargeVersion> largeVersions = new ArrayDeque<>(0);
-  private final Map<LargeVersion, PartSender> senders = new LinkedHashMap<>(0);
+  private final LargeVersionQueue largeVersions;
   private int requestCount;
   private int queuedOidCount;
   private int diskReadCount;
@@ -132,6 +127,7 @@ final class LoadQueue {
     this.flush = flush;
     this.onProgress = onProgress;
     this.reads = reads;
+    this.largeVersions = new LargeVersionQueue(connection, reads.objects(), onProgress);
   }
 
   /** Returns what is wrong with a request for {@code oids}, or null. */
@@ -184,7 +180,7 @@ final class LoadQueue {
   }
 
   private void addRequest(Request request) {
-    if (queuedOidCount + largeVersions.size() > MAX_QUEUED_OIDS) {
+    if (queuedOidCount + largeVersions.getWaitingCount() > MAX_QUEUED_OIDS) {
       connection.send(
           request.id,
           new Refused(
@@ -216,14 +212,14 @@ final class LoadQueue {
   /** Returns the heap that the queued requests take. */
   long getQueuedBytes() {
     return (long) queuedOidCount * Long.BYTES
-        + (long) (requestCount + 2 * largeVersions.size()) * REQUEST_OVERHEAD_BYTES;
+        + (long) (requestCount + 2 * largeVersions.getWaitingCount()) * REQUEST_OVERHEAD_BYTES;
   }
 
   /**
    * Answers as much as the socket and one step of the {@link JobQueue} allow. The caller flushes.
    */
   void advance() {
-    sendLargeVersions();
+    largeVersions.sendParts();
     if (!canRead()) {
       return;
     }
@@ -351,16 +347,20 @@ final class LoadQueue {
       return new Reply(loadBlocking(oid, request.snapshotTid));
     }
     VersionParts parts = VersionParts.open(store, oid, request.snapshotTid);
-    return parts == null ? new Unreadable() : new LargeVersion(request, oid, parts);
+    return parts == null ? new Unreadable() : new LargeVersion(parts);
   }
 
   private void completeDiskRead(Request request, long oid, DiskResult result) {
     diskReadCount--;
     switch (result) {
       case Reply(Message reply) -> send(request, reply);
-      case LargeVersion version -> {
+      case LargeVersion(VersionParts parts) -> {
         request.largeCount++;
-        largeVersions.add(version);
+        largeVersions.addVersion(
+            request.id,
+            parts,
+            () -> checkSnapshot(request),
+            sent -> endLargeVersion(request, oid, sent));
       }
       case Unreadable _ -> repairVersion(request, oid);
     }
@@ -378,37 +378,9 @@ final class LoadQueue {
             result -> completeDiskRead(request, oid, result));
   }
 
-  private void sendLargeVersions() {
-    while (senders.size() < MAX_TRANSFERS && !largeVersions.isEmpty()) {
-      LargeVersion version = largeVersions.remove();
-      if (checkSnapshot(version.request())) {
-        senders.put(version, createSender(version));
-      } else {
-        endLargeVersion(version, true);
-      }
-    }
-    if (!senders.isEmpty()) {
-      senders.values().forEach(PartSender::sendNextPart);
-    }
-  }
-
-  private PartSender createSender(LargeVersion version) {
-    return new PartSender(
-        connection,
-        version.request().id,
-        version.parts().createHeader(),
-        version.parts().getTotalBytes(),
-        reads.objects(),
-        version.parts(),
-        complete -> endLargeVersion(version, complete),
-        onProgress);
-  }
-
-  private void endLargeVersion(LargeVersion version, boolean answered) {
-    Request request = version.request();
-    senders.remove(version);
-    if (!answered && checkSnapshot(request)) {
-      repairVersion(request, version.oid());
+  private void endLargeVersion(Request request, long oid, boolean sent) {
+    if (!sent && checkSnapshot(request)) {
+      repairVersion(request, oid);
     }
     request.largeCount--;
     requeueRequest(request);
