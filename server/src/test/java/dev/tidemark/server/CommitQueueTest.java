@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the primary does with more commits than it can apply (F2 to F4). */
@@ -173,6 +174,44 @@ class CommitQueueTest {
 
     assertThat(large.hasRefusal(replicated ? ErrorCode.UNAVAILABLE : ErrorCode.DISK_FULL)).isTrue();
     assertThat(job.received).contains(new Message.Degraded());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20, false, 10, true",
+    "7, false, 10, false",
+    "20, true, 10, false",
+    "20, false, 5000, false"
+  })
+  void movingQueueOfManyClientsForOneObjectIsShed(
+      int clientCount, boolean batch, int holdMillis, boolean expectsShedding) {
+    long[] noOids = {};
+    long[] requestIds =
+        LongStream.rangeClosed(1, 200)
+            .map(
+                id ->
+                    job.submit(
+                        new Message.Reserve(
+                            id,
+                            0,
+                            new long[] {1},
+                            noOids,
+                            noOids,
+                            List.of(),
+                            id % clientCount,
+                            batch)))
+            .toArray();
+    for (int millis = 10, holderId = 1; millis <= 1_000; millis += 10) {
+      server.scheduler.runFor(Duration.ofMillis(10));
+      job.call(
+          millis % holdMillis == 0
+              ? Message.Reserve.createRelease(holderId++)
+              : new Message.RenewReservation(holderId));
+    }
+
+    Message lastReply = job.getReply(requestIds[requestIds.length - 1]);
+    assertThat(lastReply instanceof Refused refused ? refused.code() : lastReply)
+        .isEqualTo(expectsShedding ? ErrorCode.QUEUE_TIMEOUT : null);
   }
 
   /** The log stops, and a client submits commits of about 15 ms each. */

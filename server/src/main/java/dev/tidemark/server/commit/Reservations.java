@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
+import dev.tidemark.server.commit.admission.LoadShedding;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.LockTable;
 import dev.tidemark.server.commit.lock.Locks;
@@ -20,6 +21,7 @@ import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +49,9 @@ final class Reservations {
    * decodes it, which takes over a second for the largest.
    */
   private static final long GRACE_NANOS_PER_LOCK = 2_000;
+
+  /** The work of a reserved transaction for each of its locks, by which a batch may wait longer. */
+  private static final int WORK_PER_LOCK = 8;
 
   private static final Refused ENDED =
       new Refused(ErrorCode.VOTE_EXPIRED, "The reservation has expired or was consumed");
@@ -100,6 +105,7 @@ final class Reservations {
       }
       hasLocks = true;
       queue.add(this, listQueueIds(admission.getLocks()));
+      scheduleOverloadCheck();
     }
 
     @Override
@@ -156,8 +162,7 @@ final class Reservations {
   }
 
   private final Map<Long, Reservation> reservations = new LinkedHashMap<>();
-  private final ReservationQueue<Reservation> queue =
-      new ReservationQueue<>(Reservation::acquireLocks);
+  private final ReservationQueue<Reservation> queue;
   private final CommitContext context;
   private final AdmissionQueue admissionQueue;
   private final LockTable lockTable;
@@ -165,6 +170,7 @@ final class Reservations {
   private final Scheduler scheduler;
   private final long periodNanos;
   private long reservationCount;
+  private boolean overloadCheckScheduled;
 
   Reservations(CommitContext context, AdmissionQueue admissionQueue, ConflictIndex conflictIndex) {
     this.context = context;
@@ -172,6 +178,7 @@ final class Reservations {
     this.lockTable = conflictIndex.getLockTable();
     this.recentKeys = conflictIndex.getRecentKeys();
     this.scheduler = context.scheduler();
+    this.queue = new ReservationQueue<>(scheduler::getNanos, Reservation::acquireLocks);
     this.periodNanos = context.settings().reservationTimeout().toNanos();
   }
 
@@ -269,6 +276,44 @@ final class Reservations {
       recentKeys.unpin(ended.keyPin());
       lockTable.release(ended.locks());
       ended.spoolReleaser().run();
+    }
+  }
+
+  private void scheduleOverloadCheck() {
+    if (!overloadCheckScheduled && queue.hasWaiters() && !reservations.isEmpty()) {
+      overloadCheckScheduled = true;
+      scheduler.schedule(
+          LoadShedding.CHECK_INTERVAL_NANOS,
+          () -> {
+            overloadCheckScheduled = false;
+            shedOverdueWaiters();
+            scheduleOverloadCheck();
+          });
+    }
+  }
+
+  /** A contended object is overloaded long before the servers are (F4). */
+  private void shedOverdueWaiters() {
+    List<Reservation> delayed =
+        reservations.values().stream()
+            .filter(waiter -> waiter.admission.getFlow().isSheddable())
+            .filter(waiter -> LoadShedding.isDelayed(queue.getServiceWaitNanos(waiter)))
+            .toList();
+    long clientCount =
+        delayed.stream()
+            .mapToLong(waiter -> waiter.admission.getFlow().clientId())
+            .distinct()
+            .count();
+    if (!LoadShedding.isOverloaded(clientCount)) {
+      return;
+    }
+    for (Reservation waiter : delayed) {
+      long waitNanos = queue.getServiceWaitNanos(waiter);
+      if (LoadShedding.isOverdue(
+          waitNanos, WORK_PER_LOCK * waiter.admission.getLocks().countLocks())) {
+        context.counters().admission.shedCount.incrementAndGet();
+        waiter.onRefused(LoadShedding.createRefusal("contended objects", waitNanos, clientCount));
+      }
     }
   }
 

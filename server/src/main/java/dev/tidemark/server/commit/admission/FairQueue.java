@@ -1,7 +1,6 @@
 package dev.tidemark.server.commit.admission;
 
 import dev.tidemark.base.concurrent.Scheduler;
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Refused;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,31 +14,16 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Start-time fair queueing (F3) with load shedding (F4). Each flow is a FIFO queue, and the flows
+ * Start-time fair queueing (F3) with {@link LoadShedding}. Each flow is a FIFO queue, and the flows
  * with waiting items get equal amounts of work. The commit scheduler owns it.
- *
- * <p>A long wait alone is no overload: a job waits behind its own commits, and everyone waits
- * during an election or a very large commit. So waits are measured by a {@link ServiceClock}, and
- * items are shed only while many flows wait (journal/commit-admission.md).
  *
  * @param <T> the items
  * @param <S> the owner's state for each flow
  */
 final class FairQueue<T, S> {
-  /** A commit passes two queues, and its refusal is due within a second. */
-  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  static final int MIN_OVERLOADED_FLOWS = 8;
-
-  /** An expensive item may wait for about 128 of its kind, since it is expensive to send again. */
-  private static final long WAIT_NANOS_PER_WORK = 128_000;
-
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long IDLE_FLOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int RETRY_AFTER_MILLIS = 500;
 
   private record Item<T>(T value, long work, long enqueueNanos, long enqueueServiceNanos) {}
 
@@ -112,7 +96,7 @@ final class FairQueue<T, S> {
     }
     if (!checkScheduled) {
       checkScheduled = true;
-      scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkFlows);
+      scheduler.schedule(LoadShedding.CHECK_INTERVAL_NANOS, this::checkFlows);
     }
     return flow;
   }
@@ -207,36 +191,29 @@ final class FairQueue<T, S> {
     List<Flow<T, S>> delayedFlows =
         flows.values().stream()
             .filter(
-                flow -> flow.key.isSheddable() && getServiceWaitNanos(flow) > MAX_WAIT_NANOS / 2)
+                flow -> flow.key.isSheddable() && LoadShedding.isDelayed(getServiceWaitNanos(flow)))
             .toList();
-    if (delayedFlows.size() >= MIN_OVERLOADED_FLOWS) {
-      delayedFlows.forEach(flow -> shedOverdueItems(flow, delayedFlows.size(), nowNanos));
+    if (LoadShedding.isOverloaded(delayedFlows.size())) {
+      delayedFlows.forEach(flow -> shedOverdueItems(flow, delayedFlows.size()));
     }
     checkScheduled = !flows.isEmpty();
     if (checkScheduled) {
-      scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkFlows);
+      scheduler.schedule(LoadShedding.CHECK_INTERVAL_NANOS, this::checkFlows);
     }
   }
 
-  private void shedOverdueItems(Flow<T, S> flow, int delayedFlowCount, long nowNanos) {
-    for (Item<T> item; (item = findOverdueItem(flow)) != null; ) {
+  private void shedOverdueItems(Flow<T, S> flow, int delayedFlowCount) {
+    while (!flow.items.isEmpty()) {
+      Item<T> item = flow.items.getFirst();
+      long waitNanos = getServiceWaitNanos(flow);
+      if (!LoadShedding.isOverdue(waitNanos, item.work())) {
+        return;
+      }
       dropItem(flow, item);
       statistics.shedCount.incrementAndGet();
-      String reason =
-          "The primary is overloaded: the request waited %s ms, and %s clients have a backlog. It was not saved"
-              .formatted(
-                  TimeUnit.NANOSECONDS.toMillis(nowNanos - item.enqueueNanos()), delayedFlowCount);
-      onShed.accept(item.value(), new Refused(ErrorCode.QUEUE_TIMEOUT, reason, RETRY_AFTER_MILLIS));
+      onShed.accept(
+          item.value(), LoadShedding.createRefusal("the primary", waitNanos, delayedFlowCount));
     }
-  }
-
-  private @Nullable Item<T> findOverdueItem(Flow<T, S> flow) {
-    Item<T> item = flow.items.peekFirst();
-    return item != null
-            && getServiceWaitNanos(flow)
-                > Math.max(MAX_WAIT_NANOS, WAIT_NANOS_PER_WORK * item.work())
-        ? item
-        : null;
   }
 
   private long getServiceWaitNanos(Flow<T, S> flow) {

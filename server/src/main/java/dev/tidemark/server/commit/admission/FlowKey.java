@@ -15,7 +15,7 @@ public record FlowKey(long clientId, boolean batch, boolean large, boolean holds
   }
 
   /** Batch jobs prefer waiting to failing, and a lock holder's work is mostly done. */
-  boolean isSheddable() {
+  public boolean isSheddable() {
     return !batch && !holdsLocks;
   }
 }

@@ -3,25 +3,25 @@ package dev.tidemark.server.commit.admission;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A clock that runs only while the primary's queues serve requests. It measures the waits that more
- * load would lengthen, and not those for an election, a stalled disk or one very large commit.
+ * A clock that runs only while a queue serves requests. It measures the waits that more load would
+ * lengthen, and not those for an election, a stalled disk or one long transaction.
  */
-final class ServiceClock {
+public final class ServiceClock {
   private static final long MAX_COUNTED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private long lastServiceNanos;
   private long elapsedNanos;
 
-  ServiceClock(long nowNanos) {
+  public ServiceClock(long nowNanos) {
     lastServiceNanos = nowNanos;
   }
 
-  void recordService(long nowNanos) {
+  public void recordService(long nowNanos) {
     elapsedNanos += Math.clamp(nowNanos - lastServiceNanos, 0, MAX_COUNTED_PAUSE_NANOS);
     lastServiceNanos = nowNanos;
   }
 
-  long getElapsedNanos() {
+  public long getElapsedNanos() {
     return elapsedNanos;
   }
 }

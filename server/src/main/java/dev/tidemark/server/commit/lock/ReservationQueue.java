@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.lock;
 
+import dev.tidemark.server.commit.admission.ServiceClock;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Orders reservations before they enter the {@link LockTable}. The commit scheduler owns it.
@@ -37,6 +39,9 @@ public final class ReservationQueue<R> {
     /** The lock at which it queues, while it is not admitted. */
     long awaitedId;
 
+    /** Its wait, less the clock of its current queue while it is in one. */
+    long serviceWaitNanos;
+
     boolean admitted;
     int overtakeCount;
 
@@ -44,6 +49,12 @@ public final class ReservationQueue<R> {
       this.reservation = reservation;
       this.lockIds = lockIds;
     }
+  }
+
+  /** The waiters at one lock, with a clock that runs while the lock changes hands. */
+  private final class LockQueue {
+    final NavigableSet<Entry> waiters = new TreeSet<>(admissionOrder);
+    final ServiceClock clock = new ServiceClock(clockNanos.getAsLong());
   }
 
   /** Small transactions go first, since they hold their locks only briefly. */
@@ -57,13 +68,14 @@ public final class ReservationQueue<R> {
   private final Long2ObjectOpenHashMap<Entry> admittedById = new Long2ObjectOpenHashMap<>();
 
   /** No queue is empty, and the lock of each is in {@link #admittedById}. */
-  private final Long2ObjectOpenHashMap<NavigableSet<Entry>> waitersById =
-      new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<LockQueue> waitersById = new Long2ObjectOpenHashMap<>();
 
   private final Consumer<R> onAdmitted;
+  private final LongSupplier clockNanos;
   private long arrivalCount;
 
-  public ReservationQueue(Consumer<R> onAdmitted) {
+  public ReservationQueue(LongSupplier clockNanos, Consumer<R> onAdmitted) {
+    this.clockNanos = clockNanos;
     this.onAdmitted = onAdmitted;
   }
 
@@ -91,15 +103,30 @@ public final class ReservationQueue<R> {
             .filter(id -> waitersById.containsKey(id) && blocker.equals(admittedById.get(id)))
             .distinct()
             .mapToObj(waitersById::get)
-            .flatMap(Set::stream)
+            .flatMap(queue -> queue.waiters.stream())
             .map(waiter -> waiter.reservation)
             .toList();
+  }
+
+  public boolean hasWaiters() {
+    return !waitersById.isEmpty();
+  }
+
+  /**
+   * Returns how long {@code reservation} has waited while others had turns; 0 once it is admitted.
+   */
+  public long getServiceWaitNanos(R reservation) {
+    Entry entry = entries.get(reservation);
+    return entry == null || entry.admitted
+        ? 0
+        : entry.serviceWaitNanos + waitersById.get(entry.awaitedId).clock.getElapsedNanos();
   }
 
   private void handOver(Entry ended) {
     NavigableSet<Entry> candidates = new TreeSet<>(admissionOrder);
     for (long id : ended.lockIds) {
-      if (admittedById.remove(id, ended)) {
+      if (admittedById.remove(id, ended) && waitersById.containsKey(id)) {
+        waitersById.get(id).clock.recordService(clockNanos.getAsLong());
         addFirstWaiter(id, candidates);
       }
     }
@@ -124,16 +151,17 @@ public final class ReservationQueue<R> {
   }
 
   private void addFirstWaiter(long id, Set<Entry> candidates) {
-    NavigableSet<Entry> waiters = waitersById.get(id);
-    if (waiters != null) {
-      candidates.add(waiters.first());
+    LockQueue queue = waitersById.get(id);
+    if (queue != null) {
+      candidates.add(queue.waiters.first());
     }
   }
 
   private void dequeue(Entry waiter) {
-    NavigableSet<Entry> waiters = waitersById.get(waiter.awaitedId);
-    waiters.remove(waiter);
-    if (waiters.isEmpty()) {
+    LockQueue queue = waitersById.get(waiter.awaitedId);
+    queue.waiters.remove(waiter);
+    waiter.serviceWaitNanos += queue.clock.getElapsedNanos();
+    if (queue.waiters.isEmpty()) {
       waitersById.remove(waiter.awaitedId);
     }
   }
@@ -148,7 +176,9 @@ public final class ReservationQueue<R> {
         break;
       }
       entry.awaitedId = id;
-      waitersById.computeIfAbsent(id, _ -> new TreeSet<>(admissionOrder)).add(entry);
+      LockQueue queue = waitersById.computeIfAbsent(id, _ -> new LockQueue());
+      queue.waiters.add(entry);
+      entry.serviceWaitNanos -= queue.clock.getElapsedNanos();
       return;
     }
     for (long id : entry.lockIds) {

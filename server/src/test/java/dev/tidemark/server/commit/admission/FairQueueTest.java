@@ -42,7 +42,7 @@ class FairQueueTest {
 
   @Test
   void fewClientsWaitBehindTheirOwnBacklogs() {
-    for (int clientId = 1; clientId < FairQueue.MIN_OVERLOADED_FLOWS; clientId++) {
+    for (int clientId = 1; clientId < LoadShedding.MIN_DELAYED_CLIENTS; clientId++) {
       addRequests(createFlow(clientId), 500);
     }
 

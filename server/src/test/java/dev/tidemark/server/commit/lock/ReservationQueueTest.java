@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The queue of reservations, in front of a {@link LockTable}. */
 class ReservationQueueTest {
   private final LockTable lockTable = new LockTable();
-  private final ReservationQueue<Long> queue = new ReservationQueue<>(this::acquireLocks);
+  private final ReservationQueue<Long> queue = new ReservationQueue<>(() -> 0, this::acquireLocks);
   private final Map<Long, long[]> pendingOidsById = new LinkedHashMap<>();
   private final Map<Long, LockTable.Request> lockRequestsById = new LinkedHashMap<>();
   private final List<Long> holderIds = new ArrayList<>();
