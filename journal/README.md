@@ -93,6 +93,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 ## Testing and the build
 
+- [The real store in the simulation](simulated-store.md)
 - [Deterministic simulation](simulation.md)
 - [The real log in the simulation](simulated-replication.md)
 - [Fault testing](fault-testing.md)

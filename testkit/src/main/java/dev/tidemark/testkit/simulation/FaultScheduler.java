@@ -90,7 +90,7 @@ final class FaultScheduler {
       case CRASH_ALL_SERVERS ->
           cluster.servers.forEach(each -> each.crashAndRestart(random.nextLong(durationNanos)));
       case FILL_SERVER_DISK -> server.getDisk().fill(durationNanos);
-      case FAIL_SERVER_DISK -> server.findProcess().ifPresent(_ -> server.getDisk().failSoon());
+      case FAIL_SERVER_DISK -> server.findIncarnation().ifPresent(ServerIncarnation::failDiskSoon);
       case LOSE_SERVER_DATA -> {
         if (mayLoseData()) {
           server.loseData(chooseDataLoss(server));
@@ -164,7 +164,8 @@ final class FaultScheduler {
   private SimulatedServer findMostLaggingServer() {
     return Collections.min(
         cluster.listInstalledServers(),
-        Comparator.comparingLong(server -> server.getDisk().getState().changeLog().getLastTid()));
+        Comparator.comparingLong(
+            server -> server.getDisk().getState().getChangeLog().getLastTid()));
   }
 
   /** A change takes milliseconds, which an outage at a random time would rarely hit. */

@@ -41,13 +41,13 @@ final class ObservedStore extends ForwardingObjectStore {
   public @Nullable Version loadIfResident(long oid, long snapshotTid) {
     return simulator.random.isHit(simulator.scenario.diskLoadProbability())
         ? null
-        : load(oid, snapshotTid);
+        : store.loadIfResident(oid, snapshotTid);
   }
 
+  /** A mirror fails only if its disk has halted, which stands for the end of the process. */
   @Override
-  public long estimateLoadBytes(long oid, long snapshotTid) {
-    byte[] envelope = load(oid, snapshotTid).envelope();
-    return envelope == null ? 0 : envelope.length;
+  public boolean lacksNodeMirror() {
+    return false;
   }
 
   @Override

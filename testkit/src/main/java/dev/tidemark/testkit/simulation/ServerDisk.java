@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A server's disk, its marker in memory, and their faults. The real log runs on its files. */
+/**
+ * A server's disk, its marker in memory, and their faults. The real log and store run on its files.
+ */
 final class ServerDisk {
   static final Path LOG_DIRECTORY = Path.of("/log");
   private static final long DISK_BYTES = 1L << 40;
@@ -131,13 +133,7 @@ final class ServerDisk {
     } else {
       log.killProcess();
     }
-    int unsyncedCount = state.store().getUnsyncedCount();
-    int survivorCount = random.nextInt(unsyncedCount + 1);
-    simulator.count(Coverage.LOST_UNSYNCED_COMMIT, unsyncedCount - survivorCount);
-    state.store().simulateCrash(survivorCount);
-    state.changeLog().simulateCrash(random.nextInt(state.changeLog().getUnsyncedCount() + 1));
-    // A preempted task of the dead process still holds the original.
-    state = state.createCopy();
+    state = state.createCrashed(powerLoss);
   }
 
   /** Clears the marker, as a reboot does. */

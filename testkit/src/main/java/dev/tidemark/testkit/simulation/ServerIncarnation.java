@@ -3,6 +3,7 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.stream.WindowPool;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
@@ -18,7 +19,9 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.segment.NodeMirroringStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One server process: the real log and a real {@link ServerCore}, which a store copy replaces. The
- * copy itself is a model, since the simulated stores have no files.
+ * copy consists of the real export, but its transfer is a model.
  */
 final class ServerIncarnation implements LogListener {
   private static final long COPY_HOLD_NANOS = SeededRandom.toNanos(3000);
@@ -40,9 +43,11 @@ final class ServerIncarnation implements LogListener {
   private final SimulatedServer server;
   private final ServerDisk disk;
   private final int memberId;
+  private final boolean hasMirror;
   private final SimulatedThread copyThread;
+  private final SimulatedThread storeThread;
   private ServerCore core;
-  private int coreGeneration;
+
   private long term;
   private @Nullable Member leader;
   private byte @Nullable [] lastProposedEntry;
@@ -55,8 +60,10 @@ final class ServerIncarnation implements LogListener {
     this.server = server;
     disk = server.getDisk();
     memberId = settings.memberId();
+    hasMirror = settings.kind() == ClusterKind.STANDALONE;
     process = new SimulatedProcess(simulator, server.name);
     copyThread = process.createThread();
+    storeThread = process.createThread();
     windowPool = new WindowPool(simulator.scenario.flow().poolBytes());
     log =
         new ObservedLog(
@@ -67,6 +74,7 @@ final class ServerIncarnation implements LogListener {
   /** Opens the log and the ports. Throws if the disk fails. */
   void start() {
     core.start();
+    runStoreSteps();
     log.start(this, core.getState().getPosition());
     List<SimulatedThread> eventLoops = List.of(process.createThread(), process.createThread());
     cluster.network.listen(
@@ -84,6 +92,38 @@ final class ServerIncarnation implements LogListener {
         + core.getCounters().admission.poolBytes.get()
         + core.getSpool().getHeapBytes()
         + core.getSpool().getFileBytes();
+  }
+
+  private void runStoreSteps() {
+    storeThread.schedule(
+        simulator.random.nextDurationNanos(10, 200),
+        () -> {
+          runWithDisk(disk.getState()::runBackgroundStep);
+          runStoreSteps();
+        });
+  }
+
+  /** Stops the server if the disk of its store fails during {@code task}. */
+  private void runWithDisk(Runnable task) {
+    try {
+      task.run();
+    } catch (UncheckedIOException failure) {
+      onFailure(failure);
+    }
+  }
+
+  /**
+   * Makes the disk of the log or the store fail soon. A failed sync would only disable a node
+   * mirror.
+   */
+  void failDiskSoon() {
+    if (simulator.random.isHit(0.6)) {
+      disk.failSoon();
+    } else if (hasMirror || simulator.random.isHit(0.7)) {
+      disk.getState().haltSoon();
+    } else {
+      disk.getState().failSyncSoon();
+    }
   }
 
   ServerCore getCore() {
@@ -173,13 +213,20 @@ final class ServerIncarnation implements LogListener {
         || !cluster.network.isReachable(process.name, source.name)
         || source.getDisk().getState().readCheckpoint().getPosition().index() < minimumIndex) {
       if (exporter != null) {
-        exporter.copyThread.execute(() -> exporter.core.takeCheckpoint());
+        exporter.copyThread.execute(() -> exporter.runWithDisk(exporter.core::takeCheckpoint));
       }
       result.completeExceptionally(
           new IOException(source.name + " has no export at index " + minimumIndex));
       return;
     }
-    StoredState copy = source.getDisk().getState().createCopy();
+    StoredState copy;
+    try {
+      copy = source.getDisk().getState().createExport();
+    } catch (UncheckedIOException failure) {
+      exporter.onFailure(failure);
+      result.completeExceptionally(failure);
+      return;
+    }
     long index = copy.readCheckpoint().getPosition().index();
     long copyNanos = simulator.random.nextDurationNanos(2, simulator.random.choose(100, 3000));
     simulator.trace(
@@ -235,12 +282,12 @@ final class ServerIncarnation implements LogListener {
   }
 
   private ServerCore createCore() {
-    return new ServerCore(
-        cluster.settings, createEnvironment(++coreGeneration), disk.getState().readCheckpoint());
+    return new ServerCore(cluster.settings, createEnvironment(), disk.getState().readCheckpoint());
   }
 
-  private ServerEnvironment createEnvironment(int generation) {
+  private ServerEnvironment createEnvironment() {
     StoredState stored = disk.getState();
+    NodeMirroringStore mirror = hasMirror ? stored.openMirror() : null;
     return new ServerEnvironment(
         memberId,
         List.of(),
@@ -248,13 +295,15 @@ final class ServerIncarnation implements LogListener {
         new NodeCachingStore(
             simulator.addPreemption(
                 ObjectStore.class,
-                new ObservedStore(simulator, stored.store(), cluster.getHistory())),
+                new ObservedStore(
+                    simulator, mirror == null ? stored.getStore() : mirror, cluster.getHistory())),
             1L << simulator.random.nextInt(8, 21)),
-        simulator.addPreemption(ChangeLog.class, stored.changeLog()),
+        simulator.addPreemption(ChangeLog.class, stored.getChangeLog()),
         log,
         state -> {
-          if (process.isAlive() && generation == coreGeneration) {
-            disk.setState(stored.withCheckpoint(state));
+          stored.writeCheckpoint(state);
+          if (mirror != null) {
+            mirror.setCheckpointTid(state.getLastCommitTid());
           }
         },
         disk::getSpace,

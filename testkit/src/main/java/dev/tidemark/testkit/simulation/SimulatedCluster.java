@@ -6,7 +6,6 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerSettings;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.testkit.simulation.SimulatedServer.Installation;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,7 +64,7 @@ final class SimulatedCluster {
     if (simulator.random.isHit(0.3)) {
       state = createSuccessor(state, ClockMonitor.START_MICROS / 2);
     }
-    installFounders(StoredState.create(new MemoryObjectStore(), state));
+    installFounders(StoredState.createEmpty(simulator, databaseId).createFirstState(state));
     strayServerListed =
         scenario.kind() == RunKind.FAULTS && servers.size() > 1 && simulator.random.isHit(0.3);
     if (strayServerListed) {
@@ -92,7 +91,7 @@ final class SimulatedCluster {
     SimulatedServer server = getServer(member.clientAddress());
     server.install(
         new Installation(clusterId, ClusterKind.REPLICATED, member.id(), members),
-        StoredState.createEmpty(databaseId),
+        StoredState.createEmpty(simulator, databaseId),
         false);
     server.start();
   }
@@ -176,7 +175,7 @@ final class SimulatedCluster {
       forkHistory("another database", TrueHistory.UNRELATED);
       databaseId = createId();
       clusterId = databaseId;
-      installFounders(StoredState.createEmpty(databaseId));
+      installFounders(StoredState.createEmpty(simulator, databaseId));
     } else if (standalone && source != null && simulator.random.isHit(0.7)) {
       forkHistory("a rollback", source.state().getLastTid());
       server.getDisk().restoreImage(source.image());
@@ -195,8 +194,7 @@ final class SimulatedCluster {
     simulator.clockMonitor.recordRestore();
     forkHistory(cause.toString(), source.state().getLastTid());
     installFounders(
-        StoredState.create(
-            source.image().state().store(), createSuccessor(source.state(), RESTORE_TID)));
+        source.image().state().createFirstState(createSuccessor(source.state(), RESTORE_TID)));
   }
 
   private ReplicatedState createSuccessor(ReplicatedState state, long nowMicros) {
@@ -220,7 +218,7 @@ final class SimulatedCluster {
         .allMatch(
             server ->
                 server.isCurrent()
-                    && server.getDisk().getState().store().getLastTid() == history.getLastTid());
+                    && server.getDisk().getState().getStore().getLastTid() == history.getLastTid());
   }
 
   void checkStores() {
@@ -231,7 +229,7 @@ final class SimulatedCluster {
             "the store of " + server.name,
             oid,
             tid,
-            server.getDisk().getState().store().load(oid, tid));
+            server.getDisk().getState().getStore().load(oid, tid));
       }
     }
   }

@@ -47,7 +47,7 @@ final class SimulatedServer {
     this.simulator = simulator;
     this.cluster = cluster;
     this.name = name;
-    disk = new ServerDisk(simulator, StoredState.createEmpty(new UUID(0, 0)));
+    disk = new ServerDisk(simulator, StoredState.createEmpty(simulator, new UUID(0, 0)));
   }
 
   /** Replaces whatever the host had. A {@code founder} starts a new cluster's log. */
@@ -187,7 +187,7 @@ final class SimulatedServer {
       disk.restoreImage(
           simulator.random.isHit(0.5) ? images.getLast() : simulator.random.choose(images));
     } else {
-      disk.setState(StoredState.createEmpty(cluster.getDatabaseId()));
+      disk.setState(StoredState.createEmpty(simulator, cluster.getDatabaseId()));
       if (loss != DataLoss.STORE_LOSS) {
         disk.eraseLog();
       }
@@ -199,7 +199,7 @@ final class SimulatedServer {
     formerDisk = other == null ? disk : null;
     disk =
         other == null
-            ? new ServerDisk(simulator, StoredState.createEmpty(cluster.getDatabaseId()))
+            ? new ServerDisk(simulator, StoredState.createEmpty(simulator, cluster.getDatabaseId()))
             : other;
     simulator.count(Coverage.RETURN_TO_FORMER_MACHINE, other == null ? 0 : 1);
   }
@@ -215,10 +215,20 @@ final class SimulatedServer {
     }
     ReplicatedState state = incarnation.getCore().getState();
     boolean replayed =
-        state.getLastTid() == disk.getState().changeLog().getLastTid()
-            && state.getLastTid() >= disk.getState().store().getLastTid()
+        state.getLastTid() == disk.getState().getChangeLog().getLastTid()
+            && state.getLastTid() >= disk.getState().getStore().getLastTid()
             && (simulator.scenario.serverCount() > 1 || incarnation.hasAppliedEveryProposal());
-    return replayed ? new Backup(disk.takeImage(), state) : null;
+    try {
+      return replayed ? createBackup(state) : null;
+    } catch (UncheckedIOException failure) {
+      onFailure(failure);
+      return null;
+    }
+  }
+
+  private Backup createBackup(ReplicatedState state) {
+    disk.getState().getStore().sync();
+    return new Backup(disk.takeImage(), state);
   }
 
   /** Stops the server, and returns what a forced recovery finds in its files, if that is usable. */
@@ -229,8 +239,8 @@ final class SimulatedServer {
     offline.process.kill();
     try {
       ReplicatedState state = offline.replayLog(createLogSettings());
-      return state.getLastTid() > 0 && state.getLastTid() >= disk.getState().store().getLastTid()
-          ? new Backup(disk.takeImage(), state)
+      return state.getLastTid() > 0 && state.getLastTid() >= disk.getState().getStore().getLastTid()
+          ? createBackup(state)
           : null;
     } catch (IOException e) {
       simulator.check(

@@ -95,7 +95,10 @@ public final class Simulation {
       cluster.checkStores();
     }
     clients.forEach(client -> client.crash(false));
+
     flowMonitor.checkMemoryIsReleased();
+
+    simulator.closeResources();
 
     Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
     for (Coverage situation : Coverage.values()) {

@@ -2,6 +2,8 @@ package dev.tidemark.testkit.simulation;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,7 @@ final class Simulator {
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final long[] coverageCounts = new long[Coverage.values().length];
+  private final List<Runnable> closeActions = new ArrayList<>();
   private long nowNanos;
   private long eventCount;
   private int preemptionDepth;
@@ -125,6 +128,15 @@ final class Simulator {
     return !healed && random.isHit(scenario.slowProbability())
         ? random.nextDurationNanos(1, 200)
         : random.nextLong(2 * typicalNanos);
+  }
+
+  /** Registers the release of native memory. */
+  void closeAtEnd(Runnable action) {
+    closeActions.add(action);
+  }
+
+  void closeResources() {
+    closeActions.forEach(Runnable::run);
   }
 
   void heal() {

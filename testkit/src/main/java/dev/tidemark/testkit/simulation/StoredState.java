@@ -1,32 +1,184 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.base.io.MemoryDisk;
+import dev.tidemark.server.node.StateDirectory;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.storage.segment.NodeMirroringStore;
+import dev.tidemark.storage.segment.NodeMirrors;
+import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.storage.segment.SegmentSettings;
+import dev.tidemark.storage.segment.StoreEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** What a server stores apart from its log. */
-record StoredState(MemoryObjectStore store, MemoryChangeLog changeLog, byte[] checkpoint) {
-  static StoredState createEmpty(UUID databaseId) {
-    return create(new MemoryObjectStore(), ReplicatedState.createEmpty(databaseId));
+/**
+ * What a server stores apart from its log: the real object store, change log and checkpoint, on a
+ * disk of their own. The first use opens them, and the end of the run closes them.
+ */
+final class StoredState {
+  private static final Path STATE_PATH = Path.of("/state");
+  private static final Path EXPORT_PATH = Path.of("/export");
+
+  /** The finest summaries span 65 ms. */
+  private static final FileChangeLog.Sizes CHANGE_LOG_SIZES =
+      new FileChangeLog.Sizes(2048, 16, 1024);
+
+  private interface DiskAction<T> {
+    T run() throws IOException;
   }
 
-  /** Returns the first state of a cluster. */
-  static StoredState create(MemoryObjectStore store, ReplicatedState state) {
-    return new StoredState(
-        store, new MemoryChangeLog(state.getLastTid()), CheckpointCodec.encode(state));
+  private final Simulator simulator;
+  private final MemoryDisk disk;
+  private final StateDirectory directory;
+  private @Nullable SegmentObjectStore store;
+  private @Nullable ChangeLog changeLog;
+
+  private StoredState(Simulator simulator, MemoryDisk disk) {
+    this.simulator = simulator;
+    this.disk = disk;
+    this.directory = new StateDirectory(disk, STATE_PATH);
   }
 
-  StoredState createCopy() {
-    return new StoredState(store.createCopy(), changeLog.createCopy(), checkpoint);
+  static StoredState createEmpty(Simulator simulator, UUID databaseId) {
+    return new StoredState(simulator, new MemoryDisk(simulator.random.nextLong()))
+        .createFirstState(ReplicatedState.createEmpty(databaseId));
   }
 
-  StoredState withCheckpoint(ReplicatedState state) {
-    return new StoredState(store, changeLog, CheckpointCodec.encode(state));
+  /** Returns the first state of a new cluster, with this one's synced store. */
+  StoredState createFirstState(ReplicatedState state) {
+    StoredState first = createCopy();
+    return runUnchecked(
+        () -> {
+          first.disk.createDirectories(STATE_PATH);
+          first.disk.deleteTree(directory.getChangesDirectory());
+          FileChangeLog.open(
+                  first.disk, directory.getChangesDirectory(), state.getLastTid(), CHANGE_LOG_SIZES)
+              .close();
+          first.writeCheckpoint(state);
+          return first;
+        });
+  }
+
+  SegmentObjectStore getStore() {
+    if (store == null) {
+      SeededRandom random = simulator.random;
+      SegmentSettings settings =
+          new SegmentSettings(
+              0.4,
+              random.choose(2048, 65_536),
+              4096,
+              random.choose(256, 2048),
+              Duration.ofMillis(random.choose(0, 1000)),
+              Duration.ofMillis(random.choose(500, 600_000)));
+      store =
+          SegmentObjectStore.open(
+              StoreEnvironment.createDeterministic(disk, simulator::getNanos),
+              directory.getObjectsDirectory(),
+              settings);
+      simulator.closeAtEnd(store::close);
+    }
+    return store;
+  }
+
+  ChangeLog getChangeLog() {
+    if (changeLog == null) {
+      changeLog = FileChangeLog.open(disk, directory.getChangesDirectory(), 0, CHANGE_LOG_SIZES);
+    }
+    return changeLog;
+  }
+
+  /** Opens the node mirror of a standalone server. */
+  NodeMirroringStore openMirror() {
+    NodeMirroringStore mirror =
+        NodeMirrors.openOrBuildMirror(
+            getStore(),
+            directory.getNodeMirrorDirectory(),
+            readCheckpoint().getLastCommitTid(),
+            () -> true,
+            () -> {});
+    simulator.closeAtEnd(mirror::close);
+    return mirror;
   }
 
   ReplicatedState readCheckpoint() {
-    return CheckpointCodec.decode(checkpoint);
+    return runUnchecked(
+        () -> CheckpointCodec.decode(MirroredFiles.readFile(disk, directory.getCheckpointFile())));
+  }
+
+  void writeCheckpoint(ReplicatedState state) {
+    directory.writeCheckpoint(state);
+  }
+
+  /** Does one step of the store's threads. A random sync puts the files ahead of the checkpoint. */
+  void runBackgroundStep() {
+    simulator.count(Coverage.STORE_MAINTENANCE, getStore().runBackgroundStep() ? 1 : 0);
+    if (simulator.random.isHit(0.05)) {
+      getStore().sync();
+    }
+    if (simulator.random.isHit(0.05)) {
+      getChangeLog().sync();
+    }
+  }
+
+  /** Stops the disk in one of its next writes. The files must be open. */
+  void haltSoon() {
+    disk.haltAfter(simulator.random.nextInt(60));
+  }
+
+  /** Fails one of the next syncs. The files must be open. */
+  void failSyncSoon() {
+    disk.failSyncAfter(simulator.random.nextInt(15));
+  }
+
+  /** Returns the files after a crash. A preempted task of the dead process keeps these. */
+  StoredState createCrashed(boolean powerLoss) {
+    StoredState crashed = new StoredState(simulator, disk.forkDisk());
+    if (powerLoss) {
+      crashed.disk.losePower();
+    }
+    if (crashed.getStore().getLastTid() < getStore().getLastTid()) {
+      simulator.count(Coverage.LOST_UNSYNCED_COMMIT);
+    }
+    return crashed;
+  }
+
+  /** Returns a snapshot of the disk. */
+  StoredState createCopy() {
+    MemoryDisk copy = new MemoryDisk(simulator.random.nextLong());
+    copy.restoreImage(disk.takeImage());
+    return new StoredState(simulator, copy);
+  }
+
+  /** Returns the files that a store copy transfers. Throws if this disk fails. */
+  StoredState createExport() {
+    StateDirectory export = new StateDirectory(disk, EXPORT_PATH);
+    return runUnchecked(
+        () -> {
+          disk.deleteTree(EXPORT_PATH);
+          getStore().exportTo(export.getObjectsDirectory());
+          getChangeLog().exportTo(export.getChangesDirectory());
+          export.writeCheckpoint(readCheckpoint());
+          StoredState copy = createCopy();
+          disk.deleteTree(EXPORT_PATH);
+          copy.disk.deleteTree(STATE_PATH);
+          copy.disk.renameDurably(EXPORT_PATH, STATE_PATH);
+          return copy;
+        });
+  }
+
+  private static <T> T runUnchecked(DiskAction<T> action) {
+    try {
+      return action.run();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }
