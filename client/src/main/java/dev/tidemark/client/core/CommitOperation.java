@@ -107,13 +107,8 @@ final class CommitOperation extends Operation<Long> implements Link.ReplyHandler
   }
 
   @Override
-  boolean queuesForLocks() {
-    return !twoPhase && request.reservationId() == 0;
-  }
-
-  @Override
-  boolean isBatch() {
-    return request.batch();
+  LockRequests.@Nullable Kind getLockRequestKind() {
+    return twoPhase ? null : request.getLockRequestKind();
   }
 
   @Override

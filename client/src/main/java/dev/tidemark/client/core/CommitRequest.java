@@ -67,6 +67,14 @@ record CommitRequest(
         point.tid(), changes.keySet().toLongArray(), changes.values().toLongArray());
   }
 
+  /** Returns null for a vote with a reservation, for which others may be waiting. */
+  LockRequests.@Nullable Kind getLockRequestKind() {
+    if (reservationId != 0) {
+      return null;
+    }
+    return batch ? LockRequests.Kind.BATCH : LockRequests.Kind.VOTE;
+  }
+
   /** Returns whether the primary would have nothing to validate. */
   boolean isEmpty() {
     return compressedWrites.isEmpty() && checkedOids.length == 0;

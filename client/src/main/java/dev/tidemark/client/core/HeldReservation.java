@@ -108,13 +108,8 @@ public final class HeldReservation {
     }
 
     @Override
-    boolean queuesForLocks() {
-      return true;
-    }
-
-    @Override
-    boolean isBatch() {
-      return batch;
+    LockRequests.Kind getLockRequestKind() {
+      return batch ? LockRequests.Kind.BATCH : LockRequests.Kind.RESERVATION;
     }
 
     @Override

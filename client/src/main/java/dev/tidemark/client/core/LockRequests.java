@@ -12,12 +12,29 @@ import org.jspecify.annotations.Nullable;
  * arrival order. Confined to the session's scheduler.
  */
 final class LockRequests {
+  /**
+   * Each kind has its own limit, so that neither a batch job nor the queue for one contended object
+   * delays the client's other commits. A server takes 1,024 open requests from a client. If all of
+   * them waited for locks, the votes of the lock holders could not arrive.
+   */
+  enum Kind {
+    VOTE(128),
+    RESERVATION(96),
+    BATCH(16);
+
+    final int maxStartedCount;
+
+    Kind(int maxStartedCount) {
+      this.maxStartedCount = maxStartedCount;
+    }
+  }
+
   private final int maxStartedCount;
   private final Set<Operation<?>> started = new HashSet<>();
   private final SequencedSet<Operation<?>> queued = new LinkedHashSet<>();
 
-  LockRequests(int maxStartedCount) {
-    this.maxStartedCount = maxStartedCount;
+  LockRequests(Kind kind) {
+    this.maxStartedCount = kind.maxStartedCount;
   }
 
   /** Returns whether {@code operation} may be sent, and otherwise queues it. */

@@ -35,14 +35,9 @@ abstract class Operation<T> {
   /** Sends the request. The session holds a valid lease on {@code link}. */
   abstract void start(Link link);
 
-  /** Returns whether the request queues for locks at the primary without holding any itself. */
-  boolean queuesForLocks() {
-    return false;
-  }
-
-  /** Returns whether the request has the priority {@code BATCH}. */
-  boolean isBatch() {
-    return false;
+  /** Returns null unless the request queues for locks at the primary without holding any itself. */
+  LockRequests.@Nullable Kind getLockRequestKind() {
+    return null;
   }
 
   /** Called on each tick from {@link #deadlineNanos} on, until the operation ends. */
@@ -108,7 +103,7 @@ abstract class Operation<T> {
       fail(Refusals.toException(refused));
     }
     if (refused.code() == ErrorCode.QUEUE_TIMEOUT) {
-      session.operations.shedQueuedLockRequests(refused);
+      session.operations.shedQueuedLockRequests(this, refused);
     }
   }
 

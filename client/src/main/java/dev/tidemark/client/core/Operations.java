@@ -2,8 +2,10 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.protocol.Message.Refused;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,19 +15,12 @@ import org.jspecify.annotations.Nullable;
  * the session's scheduler; iteration is in insertion order, so that simulated runs repeat.
  */
 final class Operations {
-  /**
-   * A server takes 1,024 open requests from a client. If all of them waited for locks, the votes of
-   * the lock holders could not arrive, and each lock would last until its expiry. So further lock
-   * requests queue here, those of batch jobs apart from the others.
-   */
-  static final int MAX_LOCK_REQUESTS = 128;
-
   private final Supplier<@Nullable Link> servingLink;
   private final Set<Operation<?>> unfinished = new LinkedHashSet<>();
   private final Set<Operation<?>> waiting = new LinkedHashSet<>();
 
-  private final LockRequests lockRequests = new LockRequests(MAX_LOCK_REQUESTS);
-  private final LockRequests batchLockRequests = new LockRequests(MAX_LOCK_REQUESTS / 8);
+  private final Map<LockRequests.Kind, LockRequests> lockRequestsByKind =
+      new EnumMap<>(LockRequests.Kind.class);
 
   Operations(Supplier<@Nullable Link> servingLink) {
     this.servingLink = servingLink;
@@ -39,8 +34,9 @@ final class Operations {
   void remove(Operation<?> operation) {
     unfinished.remove(operation);
     waiting.remove(operation);
-    if (operation.queuesForLocks()) {
-      getLockRequests(operation).remove(operation);
+    LockRequests lockRequests = findLockRequests(operation);
+    if (lockRequests != null) {
+      lockRequests.remove(operation);
     }
   }
 
@@ -48,7 +44,8 @@ final class Operations {
     if (operation.result.isDone()) {
       return;
     }
-    if (operation.queuesForLocks() && !getLockRequests(operation).tryStart(operation)) {
+    LockRequests lockRequests = findLockRequests(operation);
+    if (lockRequests != null && !lockRequests.tryStart(operation)) {
       return;
     }
     Link link = servingLink.get();
@@ -67,13 +64,15 @@ final class Operations {
 
   /** Starts queued lock requests, in arrival order, while there is room. */
   void startQueuedLockRequests() {
-    startQueued(lockRequests);
-    startQueued(batchLockRequests);
+    lockRequestsByKind.values().forEach(this::startQueued);
   }
 
   /** After the primary has shed a request, those behind it would wait even longer. */
-  void shedQueuedLockRequests(Refused refusal) {
-    lockRequests.listQueued().forEach(operation -> operation.fail(Refusals.toException(refusal)));
+  void shedQueuedLockRequests(Operation<?> shed, Refused refusal) {
+    LockRequests lockRequests = findLockRequests(shed);
+    if (lockRequests != null) {
+      lockRequests.listQueued().forEach(queued -> queued.fail(Refusals.toException(refusal)));
+    }
   }
 
   void startWaiting() {
@@ -113,7 +112,8 @@ final class Operations {
     }
   }
 
-  private LockRequests getLockRequests(Operation<?> operation) {
-    return operation.isBatch() ? batchLockRequests : lockRequests;
+  private @Nullable LockRequests findLockRequests(Operation<?> operation) {
+    LockRequests.Kind kind = operation.getLockRequestKind();
+    return kind == null ? null : lockRequestsByKind.computeIfAbsent(kind, LockRequests::new);
   }
 }

@@ -45,13 +45,8 @@ final class VoteOperation extends Operation<VoteOperation.Grant> implements Link
   }
 
   @Override
-  boolean queuesForLocks() {
-    return request.reservationId() == 0;
-  }
-
-  @Override
-  boolean isBatch() {
-    return request.batch();
+  LockRequests.@Nullable Kind getLockRequestKind() {
+    return request.getLockRequestKind();
   }
 
   @Override

@@ -279,7 +279,7 @@ class CommitTest extends ScriptedSession {
   @Test
   void reservationIsRenewedWhileItWaits() {
     HeldReservation reservation =
-        new HeldReservation(begin().session, id -> new Reserve(id, new long[] {X}), true);
+        new HeldReservation(begin().session, id -> new Reserve(id, new long[] {X}), false);
     var _ = begin().session.submit(reservation.getAcquisition());
     long reservationId = server.expect(Reserve.class).message().reservationId();
 
@@ -314,7 +314,7 @@ class CommitTest extends ScriptedSession {
   @Test
   void votesThatWaitForLocksLeaveRoomForTheHoldersRequests() {
     List<Request<Vote>> waitingVotes = new ArrayList<>();
-    for (int count = 0; count < Operations.MAX_LOCK_REQUESTS; count++) {
+    for (int count = 0; count < LockRequests.Kind.VOTE.maxStartedCount; count++) {
       var _ = writeX().commit();
       waitingVotes.add(server.expect(Vote.class));
     }
@@ -335,7 +335,7 @@ class CommitTest extends ScriptedSession {
   void shedCommitFailsAtOnceWithThoseThatQueueBehindIt() {
     CompletableFuture<Long> shedCommit = writeX().commit();
     Request<Vote> vote = server.expect(Vote.class);
-    for (int count = 1; count < Operations.MAX_LOCK_REQUESTS; count++) {
+    for (int count = 1; count < LockRequests.Kind.VOTE.maxStartedCount; count++) {
       var _ = writeX().commit();
       server.expect(Vote.class);
     }
@@ -354,13 +354,29 @@ class CommitTest extends ScriptedSession {
   }
 
   @Test
+  void waitingReservationsLeaveRoomForVotes() {
+    for (int count = 0; count < LockRequests.Kind.RESERVATION.maxStartedCount; count++) {
+      Session session = begin().session;
+      var _ =
+          session.submit(
+              new HeldReservation(session, id -> new Reserve(id, new long[] {Y}), false)
+                  .getAcquisition());
+      server.expect(Reserve.class);
+    }
+
+    var _ = writeX().commit();
+
+    server.expect(Vote.class);
+  }
+
+  @Test
   void batchCommitsLeaveRoomForTheClientsOtherCommits() {
-    for (int count = 0; count < 2 * Operations.MAX_LOCK_REQUESTS; count++) {
+    for (int count = 0; count < 2 * LockRequests.Kind.VOTE.maxStartedCount; count++) {
       WritableSnapshot transaction = writeX();
       transaction.setBatch(true);
       var _ = transaction.commit();
     }
-    for (int count = 0; count < Operations.MAX_LOCK_REQUESTS / 8; count++) {
+    for (int count = 0; count < LockRequests.Kind.BATCH.maxStartedCount; count++) {
       assertThat(server.expect(Vote.class).message().batch()).isTrue();
     }
 

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +57,13 @@ class ReadSchedulerTest extends ScriptedSession {
     reconnect();
     while (!loads.getLast().isDone()) {
       List<Request<Load>> requests = takeRequests();
-      assertThat(requests.size()).isBetween(1, SERVER_REQUEST_LIMIT - Operations.MAX_LOCK_REQUESTS);
+      assertThat(requests.size())
+          .isBetween(
+              1,
+              SERVER_REQUEST_LIMIT
+                  - Stream.of(LockRequests.Kind.values())
+                      .mapToInt(kind -> kind.maxStartedCount)
+                      .sum());
       idle(Duration.ofSeconds(4));
       server = getSessionConnection();
       requests.forEach(this::answerRequest);
