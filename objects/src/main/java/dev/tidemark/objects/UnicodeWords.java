@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import com.ibm.icu.text.BreakIterator;
+import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
@@ -19,13 +20,20 @@ final class UnicodeWords {
 
   private static final int ZERO_WIDTH_SPACE = 0x200b;
 
-  /** Invisible characters: soft hyphens, joiners, direction marks and variation selectors. */
-  private static final UnicodeSet IGNORABLES = parseSet("[:Default_Ignorable_Code_Point:]");
+  /** Soft hyphens, joiners, direction marks, variation selectors, and the Arabic tatweel. */
+  private static final UnicodeSet IGNORABLES = parseSet("[[:Default_Ignorable_Code_Point:]\u0640]");
+
+  /** Symbols that look like Han characters, and replace them in text from PDF files. */
+  private static final UnicodeSet RADICALS = parseSet("[[:Radical:]&[:NFKC_QC=No:]]");
 
   private static final UnicodeSet MARKS = parseSet("[[:M:][:Grapheme_Extend:]]");
 
   private static final UnicodeSet RUN_STARTS =
-      new UnicodeSet("[[:L:][:Nd:][:Nl:]]").removeAll(MARKS).removeAll(IGNORABLES).freeze();
+      new UnicodeSet("[[:L:][:Nd:][:Nl:]]")
+          .addAll(RADICALS)
+          .removeAll(MARKS)
+          .removeAll(IGNORABLES)
+          .freeze();
 
   private static final UnicodeSet RUN_PARTS =
       new UnicodeSet(RUN_STARTS).addAll(MARKS).addAll(IGNORABLES).remove(ZERO_WIDTH_SPACE).freeze();
@@ -37,6 +45,8 @@ final class UnicodeWords {
 
   private static final Normalizer2 NFC = Normalizer2.getNFCInstance();
   private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
+  private static final Normalizer2 RADICALS_TO_HAN =
+      new FilteredNormalizer2(Normalizer2.getNFKCInstance(), RADICALS);
   private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
 
   static {
@@ -61,8 +71,11 @@ final class UnicodeWords {
       wordConsumer.accept(run);
       return;
     }
-    // The dictionaries have unfolded words: folding decomposes the Thai vowel U+0E33.
-    String normalized = NFC.normalize(removeIgnorables(run));
+    // The dictionaries have unfolded words: folding decomposes the vowels U+0E33 and U+0EB3.
+    String normalized =
+        NFC.normalize(RADICALS_TO_HAN.normalize(removeIgnorables(run)))
+            .replace("\u0e4d\u0e32", "\u0e33")
+            .replace("\u0ecd\u0eb2", "\u0eb3");
     BreakIterator boundaries = BreakIterator.getWordInstance(ULocale.ROOT);
     boundaries.setText(normalized);
     int start = 0;

@@ -25,7 +25,7 @@ public final class Words implements Iterable<String> {
    * ICU4J on the class path, which an application's build may have replaced.
    */
   public static final String VERSION =
-      "2-icu" + VersionInfo.ICU_VERSION.getMajor() + "." + VersionInfo.ICU_VERSION.getMinor();
+      "3-icu" + VersionInfo.ICU_VERSION.getMajor() + "." + VersionInfo.ICU_VERSION.getMinor();
 
   /** The length of the longest key prefix that finds every word that starts with it. */
   public static final int MAX_PREFIX_CHARS = 64;

@@ -50,6 +50,17 @@ class WordsTest {
     assertThat(Words.createKey(spelling)).isEqualTo(Words.createKey(query));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "\u2f08\u2f1d調査, 人口調査",
+    "ฉันท\u0e4d\u0e32งาน, ฉันท\u0e33งาน",
+    "ຄ\u0ecd\u0eb2ຖາມ, ຄ\u0eb3ຖາມ",
+    "كت\u0640\u0640اب, كتاب"
+  })
+  void equivalentSpellingsAreDividedAlike(String spelling, String query) {
+    assertThat(listKeys(spelling)).isEqualTo(listKeys(query));
+  }
+
   @Test
   void prefixThatEndsInASigmaMatches() {
     assertThat(Words.createKey("λογισμικό")).startsWith(Words.createKey("ΛΟΓΙΣ"));
@@ -123,7 +134,7 @@ class WordsTest {
     Words.splitText(text.toString()).writeKeys(keys, () -> {});
     CRC32C checksum = new CRC32C();
     checksum.update(keys.getArray(), 0, keys.getSize());
-    assertThat(Words.VERSION + " " + checksum.getValue()).isEqualTo("2-icu79.1 1481818801");
+    assertThat(Words.VERSION + " " + checksum.getValue()).isEqualTo("3-icu79.1 1048865621");
   }
 
   @Test
