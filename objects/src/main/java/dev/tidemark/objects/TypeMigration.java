@@ -2,6 +2,8 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
@@ -79,23 +81,42 @@ final class TypeMigration {
               .toArray();
       snapshot.unwrap().setCacheAdmission(false);
       for (int index = 0; index < oids.length; ) {
-        long[] batchOids =
-            Arrays.copyOfRange(oids, index, Math.min(index + MAX_BATCH_COUNT, oids.length));
-        List<ObjectVersion> versions =
-            BatchLoader.loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, batchOids);
-        long[] untypedOids = findUntypedObjects(versions);
-        if (untypedOids.length > 0) {
-          addBatch(database.run(transaction -> rewriteObjects(transaction, untypedOids)));
-        }
-        index += versions.size();
+        index +=
+            migratePrefix(
+                snapshot,
+                Arrays.copyOfRange(oids, index, Math.min(index + MAX_BATCH_COUNT, oids.length)));
       }
       return oids.length == 0 ? endOidExclusive : oids[oids.length - 1] + 1;
     }
   }
 
-  /** Also queues the maps of the other objects. */
-  private long[] findUntypedObjects(List<ObjectVersion> versions) {
-    Batch batch = new Batch();
+  /**
+   * Migrates the first of {@code oids} and as many next ones as fit a batch, and returns their
+   * number. It halves a batch that meets a damaged record, until it can name the object.
+   */
+  private int migratePrefix(ObjectSnapshot snapshot, long[] oids) {
+    try {
+      List<ObjectVersion> versions =
+          BatchLoader.loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, oids);
+      Batch others = new Batch();
+      long[] untypedOids = findUntypedObjects(versions, others);
+      if (untypedOids.length > 0) {
+        addBatch(database.run(transaction -> rewriteObjects(transaction, untypedOids)));
+      }
+      addBatch(others);
+      return versions.size();
+    } catch (RefusedException refusal) {
+      checkDamaged(refusal);
+      if (oids.length > 1) {
+        return migratePrefix(snapshot, Arrays.copyOf(oids, oids.length / 2));
+      }
+      addFailure("Cannot migrate object %s: %s".formatted(oids[0], refusal.getMessage()));
+      return 1;
+    }
+  }
+
+  /** Adds the maps and failures of the other objects to {@code batch}. */
+  private long[] findUntypedObjects(List<ObjectVersion> versions, Batch batch) {
     LongArrayList untypedOids = new LongArrayList();
     for (ObjectVersion version : versions) {
       byte[] data = version.data();
@@ -112,7 +133,6 @@ final class TypeMigration {
         batch.failures.add(e.getMessage());
       }
     }
-    addBatch(batch);
     return untypedOids.toLongArray();
   }
 
@@ -145,7 +165,16 @@ final class TypeMigration {
   private void migrateEntries(PersistentSortedMap<?, ?> map) {
     for (byte[] lowKey = KeyInterval.ALL.lowKey(); lowKey != null; ) {
       KeyInterval interval = new KeyInterval(lowKey, null);
-      Batch batch = database.run(transaction -> rewriteEntries(transaction, map, interval));
+      Batch batch;
+      try {
+        batch = database.run(transaction -> rewriteEntries(transaction, map, interval));
+      } catch (RefusedException refusal) {
+        checkDamaged(refusal);
+        addFailure(
+            "Cannot migrate the remaining entries of collection %s: %s"
+                .formatted(map.handle.rootOid(), refusal.getMessage()));
+        return;
+      }
       addBatch(batch);
       lowKey = batch.nextKey;
       if (lowKey != null) {
@@ -214,6 +243,12 @@ final class TypeMigration {
     }
   }
 
+  private static void checkDamaged(RefusedException refusal) {
+    if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
+      throw refusal;
+    }
+  }
+
   private static List<PersistentSortedMap<?, ?>> listMaps(Decoded decoded) {
     List<PersistentSortedMap<?, ?>> maps = new ArrayList<>();
     RecordShape.visitValues(
@@ -228,10 +263,15 @@ final class TypeMigration {
     return maps;
   }
 
+  private void addFailure(String message) {
+    if (failureCount++ < MAX_REPORTED_FAILURES) {
+      failures.add(message);
+    }
+  }
+
   private void addBatch(Batch batch) {
     rewrittenCount += batch.rewrittenCount;
-    failureCount += batch.failures.size();
-    batch.failures.stream().limit(MAX_REPORTED_FAILURES - failures.size()).forEach(failures::add);
+    batch.failures.forEach(this::addFailure);
     for (PersistentSortedMap<?, ?> map : batch.maps) {
       long rootOid = map.handle.rootOid();
       if (map.hasCompositeValues()

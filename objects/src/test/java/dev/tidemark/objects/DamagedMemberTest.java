@@ -9,8 +9,6 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -206,13 +204,7 @@ class DamagedMemberTest {
   private void damageRecords(String text) throws IOException {
     server.getServer().getCore().takeCheckpoint();
     closeDatabase();
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
-        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        Files.writeString(
-            file, content.replace(text, "-".repeat(text.length())), StandardCharsets.ISO_8859_1);
-      }
-    }
+    SegmentDamage.overwriteText(directory, text);
   }
 
   private void startServer() {

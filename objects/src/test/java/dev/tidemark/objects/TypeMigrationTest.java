@@ -11,14 +11,19 @@ import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.cbor.CBORGenerator;
 import tools.jackson.dataformat.cbor.CBORParser;
@@ -78,10 +83,17 @@ class TypeMigrationTest {
   private static final User USER = new User(new Active("ann"), null);
   private static final Edge EDGE = new Edge(1, 2);
 
-  private final EmbeddedServer server = EmbeddedServer.start();
-  private final TidemarkClient client = server.createClientBuilder().connect();
-  private final ObjectDatabase database =
-      ObjectDatabase.open(client, User.class, Graph.class, Folder.class, Sections.class);
+  @TempDir Path directory;
+  private EmbeddedServer server;
+  private TidemarkClient client;
+  private ObjectDatabase database;
+
+  @BeforeEach
+  void startServer() {
+    server = EmbeddedServer.start(directory, Map.of());
+    client = server.createClientBuilder().connect();
+    database = ObjectDatabase.open(client, User.class, Graph.class, Folder.class, Sections.class);
+  }
 
   @AfterEach
   void closeServer() {
@@ -255,6 +267,38 @@ class TypeMigrationTest {
             database.assumeDeclaredTypes().<Optional<Active>>run(tx -> edges.remove(tx, largeKey)))
         .contains(large);
     assertRewrites(database.migrateTypes(), 0);
+  }
+
+  @Test
+  void damagedObjectAndMapAreReportedAndAllOtherObjectsAreMigrated() throws IOException {
+    Active damaged = new Active("q7x2k9w4z1v8");
+    long firstOid = createUntyped(USER);
+    long damagedOid = createUntyped(new User(damaged, null));
+    long graphOid =
+        createUntypedGraph(
+            256,
+            IntStream.range(0, 200)
+                .boxed()
+                .collect(
+                    Collectors.toMap(
+                        index -> new Edge(index, 0),
+                        index -> index == 100 ? damaged : USER.status())));
+    long intactGraphOid = createUntypedGraph(256, Map.of(EDGE, USER.status()));
+    long lastOid = createUntyped(USER);
+    server.getServer().getCore().takeCheckpoint();
+    closeServer();
+    SegmentDamage.overwriteText(directory, damaged.changedBy());
+    startServer();
+
+    MigrationReport report = database.migrateTypes();
+
+    long rootOid = readAs(Graph.class, graphOid).edges().handle.rootOid();
+    assertThat(report.failureCount()).as("the object, the leaf and its map").isEqualTo(3);
+    assertThat(report.failures().getFirst()).contains("object " + damagedOid, "DAMAGED_RECORD");
+    assertThat(report.failures().getLast()).contains("collection " + rootOid, "DAMAGED_RECORD");
+    assertThat(readAs(User.class, firstOid)).isEqualTo(USER);
+    assertThat(readAs(User.class, lastOid)).isEqualTo(USER);
+    assertThat(listEdges(intactGraphOid)).containsExactly(Map.entry(EDGE, USER.status()));
   }
 
   @Test
