@@ -7,7 +7,7 @@ import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.commit.validation.ConflictStatistics.ContendedObject;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.util.Arrays;
 import java.util.List;

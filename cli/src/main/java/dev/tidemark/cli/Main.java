@@ -19,7 +19,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Failures;
-import dev.tidemark.server.node.InitCommand;
+import dev.tidemark.server.directory.InitCommand;
 import dev.tidemark.server.node.ServerCommand;
 import dev.tidemark.testkit.simulation.SimulateCommand;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.command.Text;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
 import java.time.Instant;

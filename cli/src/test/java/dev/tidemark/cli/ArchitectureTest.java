@@ -68,7 +68,10 @@ class ArchitectureTest {
             "dev.tidemark.server.commit",
             "dev.tidemark.server.session",
             "dev.tidemark.server.state",
-            "dev.tidemark.client.core")
+            "dev.tidemark.client.commit",
+            "dev.tidemark.client.core",
+            "dev.tidemark.client.read",
+            "dev.tidemark.client.session")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")

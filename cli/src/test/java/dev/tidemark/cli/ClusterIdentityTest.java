@@ -17,7 +17,7 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;

@@ -12,7 +12,7 @@ import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;

@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.HeldReservation;
+import dev.tidemark.client.commit.HeldReservation;
 import dev.tidemark.client.core.ReservationPlan;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

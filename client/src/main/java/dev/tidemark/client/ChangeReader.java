@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.client.core.ClientCore;
-import dev.tidemark.client.core.SnapshotPoint;
+import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.base.concurrent.CompletionWaiter;
-import dev.tidemark.client.core.ReplyFuture;
+import dev.tidemark.client.session.ReplyFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 

@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.base.concurrent.DaemonThreads;
-import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.ArrayDeque;
 import java.util.Deque;

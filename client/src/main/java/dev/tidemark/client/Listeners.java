@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

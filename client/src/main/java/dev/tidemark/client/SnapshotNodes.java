@@ -1,7 +1,7 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.LeafBudget;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeCodec;

@@ -32,23 +32,23 @@ final class StaticInitializers {
       client.cache.RecordHeader
       client.cache.SharedThreads
       client.cache.SlotMemory
-      client.core.ByteLimit
-      client.core.ClusterBinding
-      client.core.CommitOperation$Repetition
-      client.core.ErrorRecovery
-      client.core.Handshake
-      client.core.Heartbeat
-      client.core.Lease
-      client.core.LinkManager
-      client.core.LockWaits
-      client.core.MessageDispatcher
-      client.core.Operation
-      client.core.Rebalancer
-      client.core.Refusals$1
+      client.commit.CommitOperation$Repetition
       client.core.RetryBudget
-      client.core.RoundTripProbe
-      client.core.ServerSelector
-      client.core.Session
+      client.read.ByteLimit
+      client.session.ClusterBinding
+      client.session.ErrorRecovery
+      client.session.Handshake
+      client.session.Heartbeat
+      client.session.Lease
+      client.session.LinkManager
+      client.session.LockWaits
+      client.session.MessageDispatcher
+      client.session.Operation
+      client.session.Rebalancer
+      client.session.Refusals$1
+      client.session.RoundTripProbe
+      client.session.ServerSelector
+      client.session.Session
       protocol.AddedReferences
       protocol.CommitRecord
       protocol.CommitRecord$Field

@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.LeafBudget;
+import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.IntersectionCursor;

@@ -4,7 +4,7 @@ import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.core.ClientCore;
-import dev.tidemark.client.core.SessionOptions;
+import dev.tidemark.client.session.SessionOptions;
 import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.socket.InlineScheduler;
 import dev.tidemark.transport.socket.SocketTransport;

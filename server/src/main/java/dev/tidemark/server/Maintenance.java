@@ -1,6 +1,8 @@
 package dev.tidemark.server;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.server.context.ServerEnvironment;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.server.state.Timeline;

@@ -16,6 +16,7 @@ import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;

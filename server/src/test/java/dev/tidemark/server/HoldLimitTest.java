@@ -17,6 +17,7 @@ import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;

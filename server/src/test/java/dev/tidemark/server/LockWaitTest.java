@@ -15,6 +15,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;

@@ -7,6 +7,7 @@ import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.NodeMirrorRebuilder;
 import dev.tidemark.storage.segment.NodeMirroringStore;

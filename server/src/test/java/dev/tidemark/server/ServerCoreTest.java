@@ -31,6 +31,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;

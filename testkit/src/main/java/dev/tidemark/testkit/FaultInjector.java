@@ -9,7 +9,7 @@ import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.stream.ReassemblingSink;
 import dev.tidemark.protocol.stream.TransferSink;
-import dev.tidemark.server.DiskSpace;
+import dev.tidemark.server.context.DiskSpace;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;

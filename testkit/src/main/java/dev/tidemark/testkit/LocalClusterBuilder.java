@@ -2,7 +2,7 @@ package dev.tidemark.testkit;
 
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;

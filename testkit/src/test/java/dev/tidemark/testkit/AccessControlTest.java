@@ -10,7 +10,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.server.config.CertificateAuthority;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;

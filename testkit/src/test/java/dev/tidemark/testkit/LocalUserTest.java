@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.control.ControlClient;

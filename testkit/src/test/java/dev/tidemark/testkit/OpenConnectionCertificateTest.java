@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.server.config.CertificateAuthority;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.tls.Role;

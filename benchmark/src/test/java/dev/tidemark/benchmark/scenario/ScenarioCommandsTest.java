@@ -8,7 +8,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;

@@ -1,5 +1,8 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.client.commit.CommitRequest;
+import dev.tidemark.client.commit.HeldReservation;
+import dev.tidemark.client.session.Session;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;

@@ -9,6 +9,8 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.client.session.ReplyFuture;
+import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Load;

@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.commit.HeldReservation;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Done;

@@ -2,6 +2,8 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.session.SnapshotPins;
+import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Verdict;

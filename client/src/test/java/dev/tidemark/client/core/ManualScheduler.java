@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** A scheduler that runs only when the test steps it, on a clock that the test moves. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
   private record Task(long dueNanos, long order, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -56,7 +56,7 @@ final class ManualScheduler implements Scheduler {
   }
 
   /** Moves only the wall clock, as a suspend of the machine does. */
-  void suspend(Duration duration) {
+  public void suspend(Duration duration) {
     wallOffsetNanos += duration.toNanos();
   }
 
@@ -65,11 +65,11 @@ final class ManualScheduler implements Scheduler {
     tasks.clear();
   }
 
-  void runDueTasks() {
+  public void runDueTasks() {
     advance(Duration.ZERO);
   }
 
-  void advance(Duration duration) {
+  public void advance(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
       Task task = tasks.remove();
@@ -80,7 +80,7 @@ final class ManualScheduler implements Scheduler {
   }
 
   /** Moves the clock without running anything, as a stopped process experiences it. */
-  void pause(Duration duration) {
+  public void pause(Duration duration) {
     nowNanos += duration.toNanos();
   }
 }

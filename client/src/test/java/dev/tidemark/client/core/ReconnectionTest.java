@@ -7,6 +7,7 @@ import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.AllocateOids;

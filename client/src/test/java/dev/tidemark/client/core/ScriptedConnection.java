@@ -19,8 +19,8 @@ import java.util.Deque;
 import java.util.List;
 
 /** The server's end of a connection, played by the test. */
-final class ScriptedConnection implements Connection {
-  record Request<M extends Message>(long id, M message) {}
+public final class ScriptedConnection implements Connection {
+  public record Request<M extends Message>(long id, M message) {}
 
   private final String address;
   private final ManualScheduler scheduler;
@@ -31,11 +31,11 @@ final class ScriptedConnection implements Connection {
   private boolean closed;
 
   /** The connection's byte counters, which only the test advances. */
-  long receivedBytes;
+  public long receivedBytes;
 
   long sentBytes;
   long unsentBytes;
-  boolean receivingOrderedTransfer;
+  public boolean receivingOrderedTransfer;
 
   /** Runs after each message has been queued. */
   Runnable afterSend = () -> {};
@@ -47,7 +47,7 @@ final class ScriptedConnection implements Connection {
   }
 
   /** Returns the client's next message other than a ping, which must be of the given type. */
-  <M extends Message> Request<M> expect(Class<M> type) {
+  public <M extends Message> Request<M> expect(Class<M> type) {
     scheduler.runDueTasks();
     assertThat(received).as("messages from the client").isNotEmpty();
     Request<Message> request = received.remove();
@@ -64,34 +64,34 @@ final class ScriptedConnection implements Connection {
     return expect(type);
   }
 
-  void expectNothing() {
+  public void expectNothing() {
     scheduler.runDueTasks();
     assertThat(received).as("messages from the client").isEmpty();
   }
 
-  boolean hasRequest() {
+  public boolean hasRequest() {
     return !received.isEmpty();
   }
 
-  Ping getLastPing() {
+  public Ping getLastPing() {
     scheduler.runDueTasks();
     return lastPing;
   }
 
-  void answerLastPing() {
+  public void answerLastPing() {
     push(new Pong(getLastPing().sendNanos()));
   }
 
-  void push(Message message) {
+  public void push(Message message) {
     deliver(0, message);
   }
 
-  void reply(Request<?> request, Message message) {
+  public void reply(Request<?> request, Message message) {
     deliver(request.id(), message);
   }
 
   /** Reports a chunk of a large message that is not complete yet. */
-  void pushChunk(long requestId) {
+  public void pushChunk(long requestId) {
     handler.onChunk(requestId);
   }
 
@@ -115,7 +115,7 @@ final class ScriptedConnection implements Connection {
     return receivingOrderedTransfer;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 

@@ -7,6 +7,8 @@ import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.client.session.SessionObserver;
+import dev.tidemark.client.session.SessionOptions;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Envelope;
@@ -43,29 +45,29 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * The real core and cache against a server that each test plays message by message. The client
  * starts out serving at TID 10. A version's bytes are the text {@code oid@startTid}.
  */
-abstract class ScriptedSession {
-  static final long X = 1;
-  static final long Y = 2;
-  static final long START_TID = 10;
-  static final UUID DATABASE = new UUID(1, 1);
-  static final UUID EPOCH = new UUID(2, 2);
-  static final Identity IDENTITY =
+public abstract class ScriptedSession {
+  public static final long X = 1;
+  public static final long Y = 2;
+  public static final long START_TID = 10;
+  public static final UUID DATABASE = new UUID(1, 1);
+  public static final UUID EPOCH = new UUID(2, 2);
+  public static final Identity IDENTITY =
       new Identity(ClusterIdentity.createInitial(DATABASE), false, List.of());
-  static final Duration LEASE = Duration.ofSeconds(3);
-  static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration LEASE = Duration.ofSeconds(3);
+  public static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(10);
   static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
   static final Duration AUDIT_INTERVAL = Duration.ofMinutes(10);
 
-  final ManualScheduler scheduler = new ManualScheduler();
-  final List<ScriptedConnection> connections = new ArrayList<>();
-  final List<String> observedEvents = new ArrayList<>();
+  public final ManualScheduler scheduler = new ManualScheduler();
+  public final List<ScriptedConnection> connections = new ArrayList<>();
+  public final List<String> observedEvents = new ArrayList<>();
   Runnable onWatermarkPublished = () -> {};
   Runnable onCacheReset = () -> {};
-  ObjectCache cache;
-  ClientCore core;
+  public ObjectCache cache;
+  public ClientCore core;
 
   /** The most recent connection. */
-  ScriptedConnection server;
+  public ScriptedConnection server;
 
   @BeforeEach
   void connectClient() {

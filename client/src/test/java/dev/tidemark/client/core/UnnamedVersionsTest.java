@@ -3,6 +3,7 @@ package dev.tidemark.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.client.session.RecentInvalidations;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;

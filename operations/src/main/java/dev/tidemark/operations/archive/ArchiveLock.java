@@ -5,7 +5,7 @@ import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.DirectoryLock;
+import dev.tidemark.server.directory.DirectoryLock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

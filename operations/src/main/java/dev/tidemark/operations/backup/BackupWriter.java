@@ -17,7 +17,7 @@ import dev.tidemark.server.admin.NodeRepair;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.copy.StateDownload;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.StoreVerifier;
 import dev.tidemark.transport.control.ControlClient;

@@ -7,7 +7,7 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ChangeLogFiles;
 import java.io.IOException;
 import java.time.Instant;

@@ -14,7 +14,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.FormatLevels;

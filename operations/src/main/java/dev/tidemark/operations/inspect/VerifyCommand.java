@@ -12,7 +12,7 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.util.Comparator;

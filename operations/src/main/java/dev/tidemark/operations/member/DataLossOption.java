@@ -3,8 +3,8 @@ package dev.tidemark.operations.member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
-import dev.tidemark.server.node.DataDirectory;
-import dev.tidemark.server.node.HistoryEnd;
+import dev.tidemark.server.directory.DataDirectory;
+import dev.tidemark.server.directory.HistoryEnd;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 

@@ -9,7 +9,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.node.MemberRequests;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;

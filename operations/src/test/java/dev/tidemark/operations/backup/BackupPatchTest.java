@@ -15,7 +15,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.Commands;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.testkit.EmbeddedServer;

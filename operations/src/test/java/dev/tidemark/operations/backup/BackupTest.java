@@ -16,7 +16,7 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.testkit.EmbeddedServer;

@@ -17,7 +17,7 @@ import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;

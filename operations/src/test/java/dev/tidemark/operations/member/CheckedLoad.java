@@ -7,7 +7,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;

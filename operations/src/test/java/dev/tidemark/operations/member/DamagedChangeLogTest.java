@@ -8,7 +8,7 @@ import dev.tidemark.client.Change;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.CommitId;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;

@@ -14,7 +14,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;

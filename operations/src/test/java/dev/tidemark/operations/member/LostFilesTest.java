@@ -7,7 +7,7 @@ import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;

@@ -13,7 +13,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.node.DataDirectory;
+import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.socket.FreePorts;

@@ -11,7 +11,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.socket.FreePorts;

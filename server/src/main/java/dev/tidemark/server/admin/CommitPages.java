@@ -8,7 +8,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.node.Replica;
+import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.session.read.VersionParts;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.CommitScanner;

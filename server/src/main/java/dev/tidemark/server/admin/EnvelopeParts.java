@@ -5,7 +5,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.node.Replica;
+import dev.tidemark.server.replica.Replica;
 import dev.tidemark.storage.VersionPart;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;

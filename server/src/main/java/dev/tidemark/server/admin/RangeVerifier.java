@@ -5,7 +5,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.server.node.Replica;
+import dev.tidemark.server.replica.Replica;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.transport.control.ControlException;

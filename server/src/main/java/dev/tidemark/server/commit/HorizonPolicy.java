@@ -1,7 +1,7 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.server.DiskSpace;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.DiskSpace;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;

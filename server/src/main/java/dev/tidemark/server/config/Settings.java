@@ -1,7 +1,7 @@
 package dev.tidemark.server.config;
 
 import dev.tidemark.replication.LogSettings;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import java.time.Duration;
 import java.util.function.Function;
 

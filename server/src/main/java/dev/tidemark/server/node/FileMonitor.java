@@ -5,6 +5,8 @@ import dev.tidemark.base.io.FileWatch.LostFile;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.directory.DataDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.MirroredFiles;

@@ -5,6 +5,8 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.replica.NodeResources;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
 import java.time.Duration;

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.socket.PortAccess;
 import dev.tidemark.transport.tls.Role;

@@ -8,6 +8,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.SupersededServers;
+import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;

@@ -1,10 +1,11 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.server.ServerCore;
-import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.server.state.ServerCounters;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.TlsCredentials;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

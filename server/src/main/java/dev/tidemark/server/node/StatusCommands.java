@@ -1,10 +1,14 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.protocol.ProductVersion;
-import dev.tidemark.server.DiskSpace;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.context.DiskSpace;
+import dev.tidemark.server.replica.AdminCommands;
+import dev.tidemark.server.replica.NodeResources;
+import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.Role;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

@@ -4,7 +4,7 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.ReplicatedState;
 
 /**

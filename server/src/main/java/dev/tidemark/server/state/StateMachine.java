@@ -7,7 +7,6 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;

@@ -2,8 +2,8 @@ package dev.tidemark.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.server.DiskSpace;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.DiskSpace;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.Timeline;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.server.status.ServerStatus;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

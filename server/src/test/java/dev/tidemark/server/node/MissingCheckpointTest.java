@@ -2,6 +2,7 @@ package dev.tidemark.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Invalidations;
-import dev.tidemark.server.ServerCounters;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import dev.tidemark.storage.MemoryChangeLog;

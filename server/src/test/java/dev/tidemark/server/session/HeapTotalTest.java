@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.base.HeapShare;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.ChangeTail;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;

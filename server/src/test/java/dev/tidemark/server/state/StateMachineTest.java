@@ -12,7 +12,6 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.server.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;

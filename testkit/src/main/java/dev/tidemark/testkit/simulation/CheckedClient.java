@@ -7,7 +7,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
-import dev.tidemark.client.core.SnapshotPoint;
+import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
 import java.nio.ByteBuffer;

@@ -2,7 +2,7 @@ package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.cache.ObjectCache;
-import dev.tidemark.client.core.SessionObserver;
+import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AuditResult;

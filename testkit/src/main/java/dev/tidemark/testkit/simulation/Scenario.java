@@ -1,7 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.client.core.SessionOptions;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.client.session.SessionOptions;
+import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.microraft.store.HostTime;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
-import dev.tidemark.server.DiskSpace;
+import dev.tidemark.server.context.DiskSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

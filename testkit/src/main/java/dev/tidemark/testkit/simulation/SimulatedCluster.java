@@ -3,7 +3,7 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.ServerSettings;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.testkit.simulation.SimulatedServer.Installation;

@@ -16,7 +16,7 @@ import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.server.config.ServerConfig;
-import dev.tidemark.server.node.ClusterDirectory;
+import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.MachineFaults;
 import dev.tidemark.transport.socket.FreePorts;

@@ -15,7 +15,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
-import dev.tidemark.server.node.ServerStatus;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.socket.FreePorts;

@@ -1,4 +1,0 @@
-package dev.tidemark.client.core;
-
-/** A TID that the watermark covered under a valid lease, in the given generation. */
-public record SnapshotPoint(Generation generation, long tid) {}

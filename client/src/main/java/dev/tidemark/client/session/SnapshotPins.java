@@ -1,0 +1,45 @@
+package dev.tidemark.client.session;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The open snapshots, of which pings report the oldest. Thread-safe. */
+public final class SnapshotPins {
+  /** The servers honour no older pin, so a transaction that was never closed is forgotten then. */
+  private volatile long maxAgeNanos = Long.MAX_VALUE;
+
+  /** Compared by identity. */
+  public static final class Pin {
+    private final SnapshotPoint point;
+    private final long openNanos;
+
+    private Pin(SnapshotPoint point, long openNanos) {
+      this.point = point;
+      this.openNanos = openNanos;
+    }
+  }
+
+  private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+
+  public void setMaxAge(long maxAgeMillis) {
+    maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(maxAgeMillis);
+  }
+
+  public Pin add(SnapshotPoint point, long nowNanos) {
+    Pin pin = new Pin(point, nowNanos);
+    pins.add(pin);
+    return pin;
+  }
+
+  public void remove(Pin pin) {
+    pins.remove(pin);
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if no snapshot of {@code generation} is open. */
+  public long findOldestTid(Generation generation, long nowNanos) {
+    pins.removeIf(
+        pin -> pin.point.generation() != generation || nowNanos - pin.openNanos > maxAgeNanos);
+    return pins.stream().mapToLong(pin -> pin.point.tid()).min().orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tidemark.client.session;
+
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.cache.ObjectCache;
+import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message.ChangeSummary;
+import dev.tidemark.protocol.Message.Invalidations;
+import java.nio.BufferUnderflowException;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the invalidation stream to the cache and publishes how far it has come (I4, I5). The
+ * session's scheduler writes; any thread may read the TID and the generation.
+ *
+ * <p>Every range that a batch ends is closed before the volatile write of its last TID. A reader
+ * that took its snapshot from that write therefore sees the closed ranges, and a reader with an
+ * older snapshot is right with or without them.
+ */
+public final class Watermark {
+
+  public final RecentInvalidations recent = new RecentInvalidations();
+  private final ObjectCache cache;
+  private final SessionObserver observer;
+  private final Counters counters;
+  private final OidPool oidPool;
+  private final long[] decodedOids = new long[Long.SIZE];
+  private final long[] decodedTids = new long[decodedOids.length];
+  private volatile long tid;
+  private volatile Generation generation = new Generation(0);
+  private volatile @Nullable UUID databaseId;
+  private @Nullable UUID epochId;
+  private @Nullable SummaryApplier summary;
+
+  Watermark(ObjectCache cache, SessionObserver observer, Counters counters, OidPool oidPool) {
+    this.oidPool = oidPool;
+    this.cache = cache;
+    this.observer = observer;
+    this.counters = counters;
+    HistoryPosition recovered = cache.getRecoveredPosition();
+    if (recovered != null) {
+      moveTo(recovered);
+    }
+  }
+
+  public long getTid() {
+    return tid;
+  }
+
+  public Generation getGeneration() {
+    return generation;
+  }
+
+  public @Nullable UUID getDatabaseId() {
+    return databaseId;
+  }
+
+  /** Returns how far the cache is valid, or null before the first handshake of an empty cache. */
+  @Nullable HistoryPosition getPosition() {
+    UUID database = databaseId;
+    return database == null || epochId == null ? null : new HistoryPosition(database, epochId, tid);
+  }
+
+  /** Makes the cache claim nothing about later TIDs, which the next server's history may lack. */
+  @Nullable HistoryPosition prepareHandshake() {
+    summary = null;
+    cache.clampTo(tid);
+    return getPosition();
+  }
+
+  void applyInvalidations(Invalidations batch, PendingFills fills) {
+    checkContinuity(batch.previousTid(), batch.lastTid());
+    BatchApplier applier = new BatchApplier(batch, fills);
+    try {
+      InvalidationRecords.decode(batch.records(), applier);
+      applier.applyDecoded();
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new ProtocolViolation(
+          String.format("malformed invalidations after TID %s: %s", tid, e));
+    }
+    epochId = applier.lastEpochId;
+    tid = batch.lastTid();
+    recent.add(batch);
+    counters.invalidatedOids.add(applier.oidCount);
+    observer.onInvalidations(batch);
+  }
+
+  void applySummaryPart(ChangeSummary part) {
+    checkContinuity(part.previousTid(), part.lastTid());
+    if (summary == null) {
+      summary = new SummaryApplier(cache, tid);
+    }
+    summary.applyPart(part.oids());
+    if (part.last()) {
+      summary = null;
+      epochId = part.epochId();
+      tid = part.lastTid();
+      observer.onSummary(part.previousTid(), part.lastTid());
+    }
+  }
+
+  /**
+   * Discards the cache and continues at {@code position}. The generation ends first, so a lookup
+   * that finds an entry of the new history also finds that its transaction has failed. {@code
+   * cluster} and {@code position} may be null only before the first welcome.
+   */
+  void reset(
+      @Nullable ClusterIdentity cluster,
+      @Nullable HistoryPosition position,
+      Supplier<TidemarkException> transactionFailure) {
+    if (databaseId != null) {
+      counters.cacheResets.increment();
+    }
+    generation.end(transactionFailure);
+    cache.clear();
+    recent.clear();
+    if (position != null) {
+      moveTo(position);
+    }
+    Generation next = new Generation(generation.getNumber() + 1);
+    if (cluster != null) {
+      next.bindCluster(cluster);
+    }
+    generation = next;
+    observer.onReset(generation.getNumber(), tid);
+  }
+
+  private void moveTo(HistoryPosition position) {
+    databaseId = position.databaseId();
+    epochId = position.epochId();
+    tid = position.tid();
+  }
+
+  private void checkContinuity(long previousTid, long lastTid) {
+    if (previousTid != tid || lastTid < previousTid) {
+      throw new ProtocolViolation(
+          String.format(
+              "invalidations (%s, %s] do not follow the watermark %s", previousTid, lastTid, tid));
+    }
+  }
+
+  private final class BatchApplier implements InvalidationRecords.Visitor {
+    private final Invalidations batch;
+    private final PendingFills fills;
+    private @Nullable UUID lastEpochId = epochId;
+    private final @Nullable KnownTids knownTids = generation.getKnownTids();
+    private long oidCount;
+    private int decodedCount;
+
+    BatchApplier(Invalidations batch, PendingFills fills) {
+      this.batch = batch;
+      this.fills = fills;
+    }
+
+    @Override
+    public void visitOid(long commitTid, long oid) {
+      if (commitTid <= batch.previousTid() || commitTid > batch.lastTid()) {
+        throw new IllegalArgumentException("TID " + commitTid + " is outside its batch");
+      }
+      if (oid == ImportMarker.OID) {
+        // The import has claimed the OIDs of its source, which may include the pool's.
+        oidPool.clear();
+      }
+      decodedOids[decodedCount] = oid;
+      decodedTids[decodedCount] = commitTid;
+      if (++decodedCount == decodedOids.length) {
+        applyDecoded();
+      }
+    }
+
+    /** Nearly every OID is neither cached nor awaited, so filters reject them in bulk. */
+    void applyDecoded() {
+      long mask =
+          cache.findPossiblyOpen(decodedOids, decodedCount)
+              | fills.findPossiblyPending(decodedOids, decodedCount);
+      for (; mask != 0; mask &= mask - 1) {
+        int index = Long.numberOfTrailingZeros(mask);
+        cache.invalidate(decodedOids[index], decodedTids[index]);
+        fills.noteInvalidation(decodedOids[index], decodedTids[index]);
+      }
+      oidCount += decodedCount;
+      decodedCount = 0;
+    }
+
+    @Override
+    public void visitCommitEnd(long commitTid) {
+      if (knownTids != null) {
+        knownTids.addTid(commitTid);
+      }
+    }
+
+    @Override
+    public void visitEpochStart(long startTid, UUID startedEpochId) {
+      lastEpochId = startedEpochId;
+    }
+  }
+}

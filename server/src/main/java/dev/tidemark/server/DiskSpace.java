@@ -1,4 +1,0 @@
-package dev.tidemark.server;
-
-/** The size of the data directory's filesystem. */
-public record DiskSpace(long freeBytes, long totalBytes) {}

@@ -1,0 +1,18 @@
+package dev.tidemark.server.state;
+
+import dev.tidemark.server.commit.admission.AdmissionStatistics;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Totals since the server started. Thread-safe. */
+public final class ServerCounters {
+  public final LongAdder loads = new LongAdder();
+  public final LongAdder diskLoads = new LongAdder();
+  public final LongAdder appliedCommits = new LongAdder();
+  public final LongAdder appliedWrites = new LongAdder();
+  public final LongAdder conflicts = new LongAdder();
+  public final LongAdder overloadRefusals = new LongAdder();
+  public final LongAdder cacheFaults = new LongAdder();
+  public final LongAdder damagedRecords = new LongAdder();
+  public final LongAdder catchUpBytes = new LongAdder();
+  public final AdmissionStatistics admission = new AdmissionStatistics();
+}

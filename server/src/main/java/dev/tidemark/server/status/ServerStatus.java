@@ -1,0 +1,91 @@
+package dev.tidemark.server.status;
+
+import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.Json;
+import dev.tidemark.server.commit.validation.ConflictStatistics;
+import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.control.ControlException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/**
+ * One server's answer to the command {@value #COMMAND}, as JSON.
+ *
+ * @param formatLevel the cluster's level, as far as it has applied the log
+ * @param maxFormatLevel the highest level that its release supports
+ * @param serving whether it has recently confirmed that it is current, and takes clients
+ * @param verified whether it counts toward quorums and needs no store copy
+ * @param degraded whether it asks its clients to move
+ * @param appliedIndex the last entry of the replicated log that it has applied
+ * @param horizonTid the oldest readable snapshot
+ * @param historySeconds how far back {@code horizonTid} reaches, not counting downtime
+ * @param historyBytes the part of {@code storeBytes} that superseded versions hold
+ */
+public record ServerStatus(
+    int memberId,
+    UUID databaseId,
+    String version,
+    int formatLevel,
+    int maxFormatLevel,
+    long uptimeSeconds,
+    boolean primary,
+    boolean serving,
+    boolean verified,
+    boolean draining,
+    boolean degraded,
+    long term,
+    long appliedIndex,
+    long lastTid,
+    long horizonTid,
+    long nextOid,
+    int clientCount,
+    long storeBytes,
+    long historyBytes,
+    long historySeconds,
+    long freeDiskBytes,
+    long totalDiskBytes,
+    List<Member> members) {
+  public static final String COMMAND = "status";
+
+  /** Answered with an array of {@link ClientStatus}. */
+  public static final String CLIENTS_COMMAND = "clients";
+
+  /** Answered with an array of {@link ConflictStatistics.ContendedObject}. */
+  public static final String CONFLICTS_COMMAND = "conflicts";
+
+  /** Asks the server at the other end of {@code client}. */
+  public static ServerStatus fetch(ControlClient client) {
+    return Json.decode(client.runCommand(COMMAND, new byte[0]), ServerStatus.class);
+  }
+
+  /**
+   * Asks all {@code members} at once, and returns the statuses by member ID. A member is absent if
+   * it does not answer, or if another member or database answers at its address.
+   */
+  public static Map<Integer, ServerStatus> fetchAll(
+      List<Member> members, UUID databaseId, Function<String, ControlClient> connector) {
+    Map<Integer, ServerStatus> statuses = new ConcurrentSkipListMap<>();
+    try (ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Member member : members) {
+        requests.execute(
+            () -> {
+              try (ControlClient client = connector.apply(member.clientAddress())) {
+                ServerStatus status = fetch(client);
+                if (status.memberId() == member.id() && status.databaseId().equals(databaseId)) {
+                  statuses.put(member.id(), status);
+                }
+              } catch (ControlException _) {
+                // The member is absent from the result.
+              }
+            });
+      }
+    }
+    return statuses;
+  }
+}
