@@ -1,12 +1,16 @@
 package dev.tidemark.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tidemark.client.TidemarkClientBuilder;
 import java.io.ObjectInput;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,17 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** The builder is the one class of the client's API that names its implementation. */
+  @Test
+  void packagesFormNoCycle() {
+    slices()
+        .matching("dev.tidemark.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(belongToAnyOf(TidemarkClientBuilder.class), alwaysTrue())
+        .check(PRODUCT);
+  }
+
   @ParameterizedTest
   @CsvSource({"io.microraft, dev.tidemark.replication"})
   void enginesStayBehindTheirInterfaces(String library, String owner) {
@@ -65,13 +80,16 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "dev.tidemark.server.commit",
+            "dev.tidemark.server.commit..",
             "dev.tidemark.server.session",
             "dev.tidemark.server.state",
             "dev.tidemark.client.commit",
             "dev.tidemark.client.core",
             "dev.tidemark.client.read",
             "dev.tidemark.client.session")
+        // It names its files, and reaches them through the injected Disk.
+        .and()
+        .resideOutsideOfPackage("dev.tidemark.server.commit.spool")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")

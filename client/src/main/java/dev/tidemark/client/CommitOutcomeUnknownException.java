@@ -18,12 +18,12 @@ public final class CommitOutcomeUnknownException extends TidemarkException {
   }
 
   /** Allocates an instance before a commit is sent, without the cost of a stack trace. */
-  CommitOutcomeUnknownException() {
+  public CommitOutcomeUnknownException() {
     super("an Error has lost the result");
   }
 
   /** Completes an instance that was allocated ahead. It needs no heap. */
-  CommitOutcomeUnknownException describeFailure(CommitId sentId, Error cause) {
+  public CommitOutcomeUnknownException describeFailure(CommitId sentId, Error cause) {
     commitId = sentId;
     initCause(cause);
     // Without heap the JVM leaves the trace empty, and throws nothing.

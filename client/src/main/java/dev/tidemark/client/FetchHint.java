@@ -20,7 +20,7 @@ public record FetchHint(int entryCount, int referenceDepth) {
     checkReferenceDepth(referenceDepth);
   }
 
-  static int checkReferenceDepth(int referenceDepth) {
+  public static int checkReferenceDepth(int referenceDepth) {
     if (referenceDepth < 0 || referenceDepth > Limits.MAX_REFERENCE_DEPTH) {
       throw new IllegalArgumentException(
           "referenceDepth is %s; it must be from 0 to %s"

@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.NodeLimits;
 
 /**
@@ -18,7 +18,7 @@ public record MapHandle(long rootOid, int maxNodeBytes, boolean uncached) {
   }
 
   public MapHandle {
-    Snapshot.checkOid(rootOid);
+    Limits.checkOid(rootOid);
     NodeLimits.checkNodeBytes(maxNodeBytes);
   }
 }

@@ -1,17 +1,7 @@
 package dev.tidemark.client;
 
-import dev.tidemark.tree.EntryCursor;
-import dev.tidemark.tree.IntersectionOverlay;
-import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
-import dev.tidemark.tree.MapChanges;
-import dev.tidemark.tree.MapWrite.Action;
-import dev.tidemark.tree.NodeLimits;
-import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeEntry;
-import dev.tidemark.tree.TreeNode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One map in a writing transaction. A write loads nothing: it buffers an operation that the servers
@@ -19,152 +9,31 @@ import org.jspecify.annotations.Nullable;
  * key, unless both only add to it. A cursor also sees later writes of the keys that it has not
  * reached.
  */
-public final class MapWriter extends MapReader {
-  private final BlockingTransaction transaction;
-  private final MapChanges changes;
-
-  MapWriter(MapHandle handle, SnapshotNodes nodes, BlockingTransaction transaction) {
-    super(handle, nodes, transaction);
-    this.transaction = transaction;
-    this.changes = transaction.snapshot.getMapChanges(handle);
-  }
-
-  @Override
-  @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
-    return prepareRead().findEntry(key, _ -> stored.findEntry(key, referenceDepth));
-  }
-
-  @Override
-  EntryCursor openSharedCursor(KeyInterval interval, boolean descending, FetchHint hint) {
-    return prepareRead()
-        .overlayCursor(stored.openCursor(interval, descending, hint), interval, descending);
-  }
-
-  @Override
-  EntryCursor openSharedIntersection(
-      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
-    return new IntersectionOverlay(
-        prepareRead(),
-        stored.openIntersection(
-            intersection, suffixes, descending, hint, changes::recordScannedLeaf),
-        key -> stored.findEntry(key, 0),
-        intersection,
-        suffixes,
-        descending);
-  }
-
-  @Override
-  public void loadPaths(List<byte[]> keys) {
-    try (var _ = transaction.enterCall()) {
-      if (prepareRead().showsStoredEntries()) {
-        super.loadPaths(keys);
-      }
-    }
-  }
-
-  /** The stored tree has none of this transaction's puts, and is empty after its clear. */
-  @Override
-  public void checkStructure(TreeChecker.Visitor visitor) {
-    try (var _ = transaction.enterCall()) {
-      if (prepareRead().showsStoredEntries()) {
-        super.checkStructure(visitor);
-      } else {
-        visitor.visitNode(handle.rootOid(), TreeNode.EMPTY);
-      }
-    }
-  }
-
-  @Override
-  public boolean isCreatedHere() {
-    try (var _ = transaction.enterCall()) {
-      return changes.getAction().isCreate();
-    }
-  }
-
-  public void put(TreeEntry entry) {
-    try (var _ = transaction.enterCall()) {
-      prepareWrite().put(entry.createCopy());
-    }
-  }
+public interface MapWriter extends MapReader {
+  void put(TreeEntry entry);
 
   /**
    * Counts as a write of {@code key} even if it is absent.
    *
    * @throws IllegalArgumentException if the map has {@code key}, but it is too long for this handle
    */
-  public void remove(byte[] key) {
-    try (var _ = transaction.enterCall()) {
-      if (!NodeLimits.isStorableKey(key, handle.maxNodeBytes()) && findEntry(key) != null) {
-        throw new IllegalArgumentException(
-            "Map %s has a key of %s bytes, above an eighth of this handle's maxNodeBytes=%s. Remove it through a handle with the maxNodeBytes that wrote it"
-                .formatted(handle.rootOid(), key.length, handle.maxNodeBytes()));
-      }
-      prepareWrite().remove(key.clone());
-    }
-  }
+  void remove(byte[] key);
 
   /** Adds to the {@linkplain TreeEntry#getCount count} of {@code key}. */
-  public void add(byte[] key, long delta) {
-    try (var _ = transaction.enterCall()) {
-      prepareWrite().add(key.clone(), delta);
-    }
-  }
+  void add(byte[] key, long delta);
 
   /**
    * Removes every entry, and conflicts with every concurrent write of the map. To detect a faulty
    * cache, it first reads again from a server what this transaction has read of the map.
    */
-  public void clear() {
-    resetMap(Action.CLEAR);
-  }
+  void clear();
 
   /** Like {@link #clear}, but the map is unusable afterwards. */
-  public void delete() {
-    resetMap(Action.DELETE);
-  }
+  void delete();
 
   /** Makes the commit conflict if a key of {@code interval} is written after the snapshot. */
-  public void checkCurrent(KeyInterval interval) {
-    try (var _ = transaction.enterCall()) {
-      prepareCheck().checkCurrent(interval.createCopy());
-    }
-  }
+  void checkCurrent(KeyInterval interval);
 
   /** Returns the number of keys that this transaction writes. */
-  public int getWriteCount() {
-    try (var _ = transaction.enterCall()) {
-      return changes.getOperationCount();
-    }
-  }
-
-  private void resetMap(Action action) {
-    try (var _ = transaction.enterCall()) {
-      prepareWrite().verifyScans(stored::openServerCursor);
-      changes.verifyLookups(stored::fetchKeyPages);
-      changes.reset(action);
-    }
-  }
-
-  private MapChanges prepareRead() {
-    transaction.awaitLease();
-    return getExistingMap();
-  }
-
-  private MapChanges prepareWrite() {
-    MapChanges existing = prepareCheck();
-    transaction.snapshot.getProtectedWrites().recordWrite(handle.rootOid(), existing.hasWrites());
-    return existing;
-  }
-
-  private MapChanges prepareCheck() {
-    transaction.snapshot.checkMapWritable(changes);
-    return getExistingMap();
-  }
-
-  private MapChanges getExistingMap() {
-    if (changes.getAction() == Action.DELETE) {
-      throw new ObjectNotFoundException(handle.rootOid(), transaction.getSnapshotTid());
-    }
-    return changes;
-  }
+  int getWriteCount();
 }

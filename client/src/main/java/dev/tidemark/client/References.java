@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.protocol.Limits;
 
 /**
  * What a writer states about the references in an object's bytes. The primary checks the listed
@@ -10,8 +10,8 @@ public final class References {
   /** The bytes may refer to any object. */
   public static final References UNKNOWN = new References(new long[0], false);
 
-  final long[] oids;
-  final boolean complete;
+  private final long[] oids;
+  private final boolean complete;
 
   private References(long[] oids, boolean complete) {
     this.oids = oids;
@@ -22,9 +22,19 @@ public final class References {
   public static References of(long... oids) {
     long[] copy = oids.clone();
     for (long oid : copy) {
-      Snapshot.checkOid(oid);
+      Limits.checkOid(oid);
     }
     return new References(copy, true);
+  }
+
+  /** Returns a copy of the listed OIDs. */
+  public long[] listOids() {
+    return oids.length == 0 ? oids : oids.clone();
+  }
+
+  /** Returns whether the bytes refer to no other object. */
+  public boolean isComplete() {
+    return complete;
   }
 
   /** Interprets a variable argument list, which is also empty if the caller has omitted it. */

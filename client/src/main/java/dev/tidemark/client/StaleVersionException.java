@@ -9,7 +9,7 @@ public final class StaleVersionException extends ConflictException {
   private final long oid;
   private final long expectedTid;
 
-  StaleVersionException(ConflictException conflict, long oid, long expectedTid) {
+  public StaleVersionException(ConflictException conflict, long oid, long expectedTid) {
     super(
         "The version of object %s with start TID %s is not current; nothing was saved. Read the object again"
             .formatted(oid, expectedTid),

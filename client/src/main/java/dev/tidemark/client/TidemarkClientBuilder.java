@@ -1,5 +1,12 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.blocking.BlockingClient;
+import dev.tidemark.client.blocking.BlockingTransaction;
+import dev.tidemark.client.blocking.DescriptorCheck;
+import dev.tidemark.client.blocking.Futures;
+import dev.tidemark.client.blocking.Listeners;
+import dev.tidemark.client.blocking.SharedTransport;
+import dev.tidemark.client.blocking.StaticInitializers;
 import dev.tidemark.client.cache.CacheLimits;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;

@@ -46,4 +46,12 @@ public final class Limits {
   public static final int MAX_METADATA_BYTES = 256 << 10;
 
   private Limits() {}
+
+  /** Returns {@code oid}, or throws if no object can have it. */
+  public static long checkOid(long oid) {
+    if (oid < 0 || oid > MAX_OID) {
+      throw new IllegalArgumentException("OID " + oid + " is outside 0 to " + MAX_OID);
+    }
+    return oid;
+  }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.session.Link;
+import dev.tidemark.client.session.LockRequests;
 import dev.tidemark.client.session.Operation;
 import dev.tidemark.client.session.PendingFills;
 import dev.tidemark.client.session.ProtocolViolation;
@@ -113,7 +114,7 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
   }
 
   @Override
-  LockRequests.@Nullable Kind getLockRequestKind() {
+  public LockRequests.@Nullable Kind getLockRequestKind() {
     return twoPhase ? null : request.getLockRequestKind();
   }
 

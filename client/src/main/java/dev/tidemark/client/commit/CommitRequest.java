@@ -3,6 +3,7 @@ package dev.tidemark.client.commit;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.session.Link;
+import dev.tidemark.client.session.LockRequests;
 import dev.tidemark.client.session.Operation;
 import dev.tidemark.client.session.Session;
 import dev.tidemark.client.session.SnapshotPoint;
@@ -73,7 +74,7 @@ public record CommitRequest(
   }
 
   /** Returns null for a vote with a reservation, for which others may be waiting. */
-  LockRequests.@Nullable Kind getLockRequestKind() {
+  public LockRequests.@Nullable Kind getLockRequestKind() {
     if (reservationId != 0) {
       return null;
     }

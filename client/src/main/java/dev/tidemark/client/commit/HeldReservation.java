@@ -1,6 +1,7 @@
 package dev.tidemark.client.commit;
 
 import dev.tidemark.client.session.Link;
+import dev.tidemark.client.session.LockRequests;
 import dev.tidemark.client.session.Operation;
 import dev.tidemark.client.session.ProtocolViolation;
 import dev.tidemark.client.session.Session;
@@ -113,7 +114,7 @@ public final class HeldReservation {
     }
 
     @Override
-    LockRequests.Kind getLockRequestKind() {
+    public LockRequests.Kind getLockRequestKind() {
       return batch ? LockRequests.Kind.BATCH : LockRequests.Kind.RESERVATION;
     }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.client.commit;
 
 import dev.tidemark.client.session.Link;
+import dev.tidemark.client.session.LockRequests;
 import dev.tidemark.client.session.Operation;
 import dev.tidemark.client.session.ProtocolViolation;
 import dev.tidemark.client.session.Session;
@@ -50,7 +51,7 @@ public final class VoteOperation extends Operation<VoteOperation.Grant>
   }
 
   @Override
-  LockRequests.@Nullable Kind getLockRequestKind() {
+  public LockRequests.@Nullable Kind getLockRequestKind() {
     return request.getLockRequestKind();
   }
 

@@ -128,7 +128,7 @@ public final class ClientCore {
 
   /** Issues every OID up to {@code highestOid}. */
   public CompletableFuture<OidClaim> claimOids(long highestOid) {
-    Snapshot.checkOid(highestOid);
+    Limits.checkOid(highestOid);
     return call(AllocateOids.QUERY, OidBlock.class)
         .thenCompose(
             unissued -> {

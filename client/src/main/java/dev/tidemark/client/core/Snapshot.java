@@ -106,7 +106,7 @@ public sealed class Snapshot permits WritableSnapshot {
    * is none or the client holds no lease.
    */
   public final long findCachedStartTid(long oid) {
-    checkOid(oid);
+    Limits.checkOid(oid);
     if (!isServing()) {
       return MISS;
     }
@@ -127,7 +127,7 @@ public sealed class Snapshot permits WritableSnapshot {
 
   /** Pins the cached version. Returns null for a miss or an own write, and without a lease. */
   public final @Nullable PinnedVersion pinCached(long oid) {
-    checkOid(oid);
+    Limits.checkOid(oid);
     PinnedVersion pinned =
         isServing() && findOwnWrite(oid) == null ? session.cache.pin(oid, point.tid()) : null;
     if (pinned != null) {
@@ -172,7 +172,7 @@ public sealed class Snapshot permits WritableSnapshot {
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
     for (int index = 0; index < oids.length; index++) {
-      long oid = checkOid(oids[index]);
+      long oid = Limits.checkOid(oids[index]);
       Write write = findOwnWrite(oid);
       Version cached = serving && write == null ? findLocalVersion(oid, lookUp) : null;
       if (write != null) {
@@ -209,7 +209,7 @@ public sealed class Snapshot permits WritableSnapshot {
       for (int index = 0;
           index < levelOids.length && missingOids.size() < MAX_PRELOADED_OIDS;
           index++) {
-        long oid = checkOid(levelOids[index]);
+        long oid = Limits.checkOid(levelOids[index]);
         if (!isLocal(oid)) {
           missingOids.add(oid);
           missingDepth = Math.max(missingDepth, depth);
@@ -299,7 +299,7 @@ public sealed class Snapshot permits WritableSnapshot {
     }
     long[] missingOids =
         Arrays.stream(oids)
-            .filter(oid -> !session.cache.contains(checkOid(oid), point.tid()))
+            .filter(oid -> !session.cache.contains(Limits.checkOid(oid), point.tid()))
             .limit(MAX_PREFETCHED_OIDS)
             .toArray();
     if (missingOids.length == 0) {
@@ -354,14 +354,6 @@ public sealed class Snapshot permits WritableSnapshot {
     if (closed) {
       throw new IllegalStateException("The transaction has ended");
     }
-  }
-
-  /** Returns {@code oid}, or throws if no object can have it. */
-  public static long checkOid(long oid) {
-    if (oid < 0 || oid > Limits.MAX_OID) {
-      throw new IllegalArgumentException("OID " + oid + " is outside 0 to " + Limits.MAX_OID);
-    }
-    return oid;
   }
 
   private void recordHit(long oid, long startTid) {

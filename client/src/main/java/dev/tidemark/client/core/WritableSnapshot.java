@@ -85,7 +85,7 @@ public final class WritableSnapshot extends Snapshot {
    */
   public void write(long oid, long readTid, byte @Nullable [] envelope) {
     checkWritable();
-    Write previous = writes.get(checkOid(oid));
+    Write previous = writes.get(Limits.checkOid(oid));
     if (previous != null && readTid == Write.CREATE) {
       throw new IllegalArgumentException(
           "Object " + oid + " is already written; it cannot be created");
@@ -140,7 +140,7 @@ public final class WritableSnapshot extends Snapshot {
   /** Adds a read check against {@code readTid}, which may be {@link #AS_READ}. */
   public void checkCurrent(long oid, long readTid) {
     checkWritable();
-    if (!checkedTids.containsKey(checkOid(oid))) {
+    if (!checkedTids.containsKey(Limits.checkOid(oid))) {
       checkObjectCount(checkedTids.size() + 1L);
     }
     checkedTids.put(oid, mergeConditions(oid, checkedTids.get(oid), readTid));

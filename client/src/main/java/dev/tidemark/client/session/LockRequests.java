@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
  * Limits a session's votes and reservations that queue at the primary, and keeps further ones in
  * arrival order. Confined to the session's scheduler.
  */
-final class LockRequests {
+public final class LockRequests {
   /**
    * Each kind has its own limit, so that neither a batch job nor the queue for one contended object
    * delays the client's other commits. A server takes 1,024 open requests from a client. If all of
    * them waited for locks, the votes of the lock holders could not arrive.
    */
-  enum Kind {
+  public enum Kind {
     VOTE(128),
     RESERVATION(96),
     BATCH(16);
 
-    final int maxStartedCount;
+    public final int maxStartedCount;
 
     Kind(int maxStartedCount) {
       this.maxStartedCount = maxStartedCount;

@@ -36,7 +36,7 @@ public abstract class Operation<T> {
   public abstract void start(Link link);
 
   /** Returns null unless the request queues for locks at the primary without holding any itself. */
-  LockRequests.@Nullable Kind getLockRequestKind() {
+  public LockRequests.@Nullable Kind getLockRequestKind() {
     return null;
   }
 

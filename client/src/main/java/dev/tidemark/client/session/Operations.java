@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A session's unfinished operations. Each has a waiting caller or a bound of its own. Confined to
  * the session's scheduler; iteration is in insertion order, so that simulated runs repeat.
  */
-final class Operations {
+public final class Operations {
   private final Supplier<@Nullable Link> servingLink;
   private final Set<Operation<?>> unfinished = new LinkedHashSet<>();
   private final Set<Operation<?>> waiting = new LinkedHashSet<>();

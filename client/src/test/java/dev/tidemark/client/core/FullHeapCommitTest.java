@@ -2,9 +2,9 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.client.BlockingTransactions;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.blocking.BlockingTransactions;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.testing.StartsProcesses;
 import java.nio.charset.StandardCharsets;

@@ -3,11 +3,11 @@ package dev.tidemark.client.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.client.BlockingTransactions;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.blocking.BlockingTransactions;
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.client.session.ReplyFuture;
 import dev.tidemark.client.session.SnapshotPoint;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ScriptedConnection.Request;
-import dev.tidemark.client.session.Operations;
+import dev.tidemark.client.session.LockRequests;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
 import dev.tidemark.protocol.Version;

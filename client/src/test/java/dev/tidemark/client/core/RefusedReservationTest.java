@@ -2,7 +2,7 @@ package dev.tidemark.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.client.BlockingTransactions;
+import dev.tidemark.client.blocking.BlockingTransactions;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Refused;

@@ -1,7 +1,7 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.io.MemoryDisk;
-import dev.tidemark.server.node.StateDirectory;
+import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;

@@ -52,7 +52,7 @@ class DescriptorShortageTest {
       TidemarkClientBuilder builder =
           TidemarkClient.builder().servers(arguments[0]).inMemoryCache().cacheSizeBytes(16 << 20);
       // Unlike an open JAR file, a directory of classes needs a descriptor for each.
-      Class.forName("dev.tidemark.client.DescriptorCheck");
+      Class.forName("dev.tidemark.client.blocking.DescriptorCheck");
       Class.forName(UnavailableException.class.getName());
       List<FileInputStream> files = openAllDescriptors();
       try {

@@ -1,5 +1,7 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.InvalidationListener;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.Map;
@@ -10,13 +12,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the session's events to the watermark observer and the listeners. Thread-safe. */
-final class Listeners implements SessionObserver {
+public final class Listeners implements SessionObserver {
   private final @Nullable LongConsumer watermarkObserver;
   private final Executor observerExecutor;
   private final Map<InvalidationListener, ListenerQueue> queues = new ConcurrentHashMap<>();
 
   /** The observer is application code, so it runs on an executor outside the session's lock. */
-  Listeners(@Nullable LongConsumer watermarkObserver, Executor observerExecutor) {
+  public Listeners(@Nullable LongConsumer watermarkObserver, Executor observerExecutor) {
     this.observerExecutor = observerExecutor;
     this.watermarkObserver = watermarkObserver;
   }

@@ -1,5 +1,8 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.FetchHint;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.tree.EntryCursor;

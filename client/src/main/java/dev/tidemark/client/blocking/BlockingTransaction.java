@@ -1,5 +1,16 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.CallScope;
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.References;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
@@ -20,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Adds waiting, argument checks and hooks to a {@link WritableSnapshot}. */
-final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
+public final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
 
   final WritableSnapshot snapshot;
@@ -148,7 +159,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
   @Override
   public MapWriter openMap(MapHandle handle, NodeCache cache) {
     try (var _ = enterCall()) {
-      return new MapWriter(handle, createNodes(handle, cache), this);
+      return new BufferedMapWriter(handle, createNodes(handle, cache), this);
     }
   }
 
@@ -364,7 +375,7 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
    * Runs the error path of {@link #runFinalPhase} once. Resolving its classes and call sites takes
    * heap, and the JVM does not repeat a linkage that failed.
    */
-  static void linkUnknownOutcome() {
+  public static void linkUnknownOutcome() {
     Error error = new OutOfMemoryError();
     var _ = mayFollowSubmission(error);
     var _ = new CommitOutcomeUnknownException().describeFailure(new CommitId(0, 0, 0), error);
@@ -434,12 +445,12 @@ final class BlockingTransaction extends BlockingReadTransaction implements Trans
         Envelope.encode(
             snapshot.getProtectedWrites().getObjectKind(),
             data,
-            references.oids,
-            references.complete);
+            references.listOids(),
+            references.isComplete());
     if (envelope.length > Limits.MAX_ENVELOPE_BYTES) {
       throw new IllegalArgumentException(
           "The object has %s bytes with its list of %s references; the limit is %s (80 MiB). Split it"
-              .formatted(envelope.length, references.oids.length, Limits.MAX_ENVELOPE_BYTES));
+              .formatted(envelope.length, references.listOids().length, Limits.MAX_ENVELOPE_BYTES));
     }
     return envelope;
   }

@@ -1,10 +1,21 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.CallScope;
+import dev.tidemark.client.FetchHint;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ObjectReader;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.MapQuery;
@@ -93,7 +104,7 @@ class BlockingReadTransaction implements ReadTransaction {
   public ObjectVersion loadVersion(long oid) {
     try (var _ = enterCall()) {
       awaitLease();
-      if (!snapshot.isLocal(Snapshot.checkOid(oid))) {
+      if (!snapshot.isLocal(Limits.checkOid(oid))) {
         getReadAhead().handleMiss(oid);
       }
       ObjectVersion version = toObjectVersion(fetch(oid)[0]);
@@ -180,7 +191,7 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public MapReader openMap(MapHandle handle, NodeCache cache) {
     try (var _ = enterCall()) {
-      return new MapReader(handle, createNodes(handle, cache), this);
+      return new SnapshotMapReader(handle, createNodes(handle, cache), this);
     }
   }
 

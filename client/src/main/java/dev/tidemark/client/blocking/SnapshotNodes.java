@@ -1,5 +1,9 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.protocol.Envelope;

@@ -1,16 +1,17 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
 import dev.tidemark.base.concurrent.CompletionWaiter;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.session.ReplyFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Waits for the core's futures on an application thread, which reads its own reply if it can. */
-final class Futures {
+public final class Futures {
   private Futures() {}
 
   /** Waits for {@code future}. An interrupt ends the wait and leaves the interrupt status set. */
-  static <T> T await(CompletableFuture<T> future) {
+  public static <T> T await(CompletableFuture<T> future) {
     pollUntilDone(future, false);
     try {
       CompletionWaiter.waitUntilDone(future);

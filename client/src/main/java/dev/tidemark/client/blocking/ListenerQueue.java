@@ -1,6 +1,7 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
 import dev.tidemark.base.concurrent.DaemonThreads;
+import dev.tidemark.client.InvalidationListener;
 import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.ArrayDeque;

@@ -1,5 +1,6 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.UnavailableException;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.nio.channels.SocketChannel;
  * Precedes a JVM's first use of native functions. The JDK opens a library to look them up, and if
  * it has no descriptor for that, every later lookup fails too. Thread-safe.
  */
-final class DescriptorCheck {
+public final class DescriptorCheck {
   /** Far more than the lookup needs, because other threads may take some meanwhile. */
   private static final int REQUIRED_DESCRIPTOR_COUNT = 16;
 
@@ -18,7 +19,7 @@ final class DescriptorCheck {
 
   private DescriptorCheck() {}
 
-  static synchronized void initializeNativeLookup() {
+  public static synchronized void initializeNativeLookup() {
     if (lookupInitialized) {
       return;
     }

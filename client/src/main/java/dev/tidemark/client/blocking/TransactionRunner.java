@@ -1,5 +1,14 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.StaleVersionException;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.WritableSnapshot;

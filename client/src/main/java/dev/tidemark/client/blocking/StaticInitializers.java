@@ -1,28 +1,27 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
 /**
  * Runs the static initializers of the client's classes in {@code connect()}, not at their first
  * use. The JVM never repeats one that an {@link OutOfMemoryError} has interrupted. {@code
  * ClassInitializationTest} checks that the list is complete. Thread-safe.
  */
-final class StaticInitializers {
+public final class StaticInitializers {
   /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
   private static final String CLASS_NAMES =
       """
       base.Units
       base.concurrent.CompletionWaiter
-      client.BlockingReadTransaction
-      client.BlockingTransaction
-      client.CallGuard
-      client.CallScope
       client.FetchHint
       client.Isolation
-      client.ListenerQueue
       client.NodeCache
       client.Priority
       client.References
       client.TidemarkClientBuilder
-      client.TransactionRunner
+      client.blocking.BlockingReadTransaction
+      client.blocking.BlockingTransaction
+      client.blocking.CallGuard
+      client.blocking.ListenerQueue
+      client.blocking.TransactionRunner
       client.cache.BackgroundQueue
       client.cache.BackgroundSync
       client.cache.CacheSlot
@@ -41,6 +40,7 @@ final class StaticInitializers {
       client.session.Heartbeat
       client.session.Lease
       client.session.LinkManager
+      client.session.LockRequests$Kind
       client.session.LockWaits
       client.session.MessageDispatcher
       client.session.Operation
@@ -104,8 +104,9 @@ final class StaticInitializers {
 
   private StaticInitializers() {}
 
-  static void initializeClasses() {
-    String prefix = StaticInitializers.class.getPackageName().replaceFirst("client$", "");
+  public static void initializeClasses() {
+    String prefix =
+        StaticInitializers.class.getPackageName().replaceFirst("client\\.blocking$", "");
     for (String className : CLASS_NAMES.lines().toList()) {
       try {
         Class.forName(prefix + className);

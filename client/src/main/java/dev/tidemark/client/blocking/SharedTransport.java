@@ -1,10 +1,10 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
 import dev.tidemark.transport.socket.SocketTransport;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */
-final class SharedTransport {
+public final class SharedTransport {
   /** Under load most callers park, and their replies saturate fewer loops than there are CPUs. */
   private static final int MAX_LOOP_COUNT = 32;
 
@@ -13,7 +13,7 @@ final class SharedTransport {
 
   private SharedTransport() {}
 
-  static synchronized SocketTransport acquire() {
+  public static synchronized SocketTransport acquire() {
     if (transport == null) {
       int cpuCount = Runtime.getRuntime().availableProcessors();
       transport = new SocketTransport("tidemark-client", Math.min(cpuCount, MAX_LOOP_COUNT));
@@ -22,7 +22,7 @@ final class SharedTransport {
     return transport;
   }
 
-  static synchronized void release() {
+  public static synchronized void release() {
     if (--userCount == 0 && transport != null) {
       transport.close();
       transport = null;

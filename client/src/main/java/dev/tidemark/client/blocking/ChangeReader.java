@@ -1,5 +1,7 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.Change;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.InvalidationRecords;

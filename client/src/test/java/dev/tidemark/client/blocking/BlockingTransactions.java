@@ -1,5 +1,7 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
 import java.time.Duration;

@@ -1,5 +1,17 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.Change;
+import dev.tidemark.client.ClientStatistics;
+import dev.tidemark.client.CommitDetails;
+import dev.tidemark.client.InvalidationListener;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.Reservation;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.OidClaim;
 import dev.tidemark.client.core.ReservationPlan;
@@ -23,9 +35,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds waiting to a {@link ClientCore}, and owns the resources under it. */
-final class BlockingClient implements TidemarkClient {
+public final class BlockingClient implements TidemarkClient {
   /** The settings that only the blocking layer needs. */
-  record Options(
+  public record Options(
       Isolation isolation,
       Priority priority,
       Duration retryTimeout,
@@ -39,7 +51,8 @@ final class BlockingClient implements TidemarkClient {
   private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  BlockingClient(ClientCore core, Options options, Listeners listeners, Runnable releaseResources) {
+  public BlockingClient(
+      ClientCore core, Options options, Listeners listeners, Runnable releaseResources) {
     this.core = core;
     this.options = options;
     this.listeners = listeners;

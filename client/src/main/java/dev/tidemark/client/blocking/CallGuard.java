@@ -1,5 +1,6 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.CallScope;
 import dev.tidemark.client.core.Snapshot;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -20,7 +21,20 @@ final class CallGuard {
   private static final long CLOSE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final VarHandle OWNER_ID = findOwnerIdHandle();
 
-  private final CallScope outermostScope = new CallScope(this);
+  /** A call inside another call of the same thread, which keeps the transaction. */
+  private static final Scope NESTED_SCOPE = new Scope(null);
+
+  /** One class for both kinds of scope keeps each {@code close()} monomorphic. */
+  private record Scope(@Nullable CallGuard guard) implements CallScope {
+    @Override
+    public void close() {
+      if (guard != null) {
+        guard.releaseOwnership();
+      }
+    }
+  }
+
+  private final Scope outermostScope = new Scope(this);
 
   /** The ID of the thread that is in a call. Only that thread can find its own ID here. */
   private long ownerId;
@@ -30,11 +44,11 @@ final class CallGuard {
 
   /** Starts a call, or throws if it overlaps another thread's, or an earlier call did. */
   CallScope enterCall() {
-    CallScope scope = tryEnter();
+    Scope scope = tryEnter();
     if (scope == null) {
       throw recordOverlap();
     }
-    if (scope == outermostScope && overlap != null) {
+    if (scope.guard() != null && overlap != null) {
       releaseOwnership();
       checkNoOverlap();
     }
@@ -69,14 +83,14 @@ final class CallGuard {
     }
   }
 
-  void releaseOwnership() {
+  private void releaseOwnership() {
     OWNER_ID.setRelease(this, NO_THREAD);
   }
 
-  private @Nullable CallScope tryEnter() {
+  private @Nullable Scope tryEnter() {
     long threadId = Thread.currentThread().threadId();
     if (ownerId == threadId) {
-      return CallScope.NESTED;
+      return NESTED_SCOPE;
     }
     return OWNER_ID.compareAndSet(this, NO_THREAD, threadId) ? outermostScope : null;
   }

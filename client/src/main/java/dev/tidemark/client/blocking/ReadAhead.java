@@ -1,4 +1,4 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;

@@ -1,5 +1,7 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.core.ClientCore;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

@@ -1,5 +1,6 @@
-package dev.tidemark.client;
+package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.Reservation;
 import dev.tidemark.client.commit.HeldReservation;
 import dev.tidemark.client.core.ReservationPlan;
 import java.util.function.Supplier;

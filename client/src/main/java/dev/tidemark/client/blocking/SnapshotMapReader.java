@@ -1,0 +1,127 @@
+package dev.tidemark.client.blocking;
+
+import dev.tidemark.client.FetchHint;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyIntersection;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.TreeChecker;
+import dev.tidemark.tree.TreeEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a map's stored entries at a transaction's snapshot. */
+sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
+  final MapHandle handle;
+  final StoredEntries stored;
+  private final SnapshotNodes nodes;
+  private final BlockingReadTransaction transaction;
+
+  SnapshotMapReader(MapHandle handle, SnapshotNodes nodes, BlockingReadTransaction transaction) {
+    this.handle = handle;
+    this.nodes = nodes;
+    this.transaction = transaction;
+    this.stored = new StoredEntries(handle, transaction, nodes);
+  }
+
+  @Override
+  public final @Nullable TreeEntry findEntry(byte[] key) {
+    return findEntry(key, 0);
+  }
+
+  @Override
+  public final @Nullable TreeEntry findEntry(byte[] key, int referenceDepth) {
+    try (var _ = transaction.enterCall()) {
+      return copyEntry(findSharedEntry(key.clone(), FetchHint.checkReferenceDepth(referenceDepth)));
+    }
+  }
+
+  @Override
+  public final EntryCursor openCursor(KeyInterval interval, boolean descending) {
+    return openCursor(interval, descending, FetchHint.NONE);
+  }
+
+  @Override
+  public final EntryCursor openCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    try (var _ = transaction.enterCall()) {
+      return wrapCursor(openSharedCursor(interval.createCopy(), descending, hint));
+    }
+  }
+
+  @Override
+  public final EntryCursor openIntersection(
+      byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    try (var _ = transaction.enterCall()) {
+      KeyIntersection intersection = new KeyIntersection(prefix.clone(), otherPrefix.clone());
+      return wrapCursor(
+          openSharedIntersection(intersection, suffixes.createCopy(), descending, hint));
+    }
+  }
+
+  @Override
+  public void loadPaths(List<byte[]> keys) {
+    try (var _ = transaction.enterCall()) {
+      stored.loadKeys(keys.stream().map(byte[]::clone).toList());
+    }
+  }
+
+  @Override
+  public void checkStructure(TreeChecker.Visitor visitor) {
+    try (var _ = transaction.enterCall()) {
+      try {
+        TreeChecker.checkTree(nodes, handle.rootOid(), handle.maxNodeBytes(), visitor);
+      } catch (MalformedTreeException e) {
+        throw new TidemarkException("In map " + handle.rootOid() + ", " + e.getMessage(), e);
+      }
+    }
+  }
+
+  @Override
+  public final boolean isStored() {
+    try (var _ = transaction.enterCall()) {
+      return nodes.isNode(handle.rootOid());
+    }
+  }
+
+  @Override
+  public boolean isCreatedHere() {
+    return false;
+  }
+
+  @Override
+  public final int getReadCount() {
+    return nodes.getReadCount();
+  }
+
+  // The next three methods may retain their arguments and the entries that they return.
+
+  @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
+    return stored.findEntry(key, referenceDepth);
+  }
+
+  EntryCursor openSharedCursor(KeyInterval interval, boolean descending, FetchHint hint) {
+    return stored.openCursor(interval, descending, hint);
+  }
+
+  EntryCursor openSharedIntersection(
+      KeyIntersection intersection, KeyInterval suffixes, boolean descending, FetchHint hint) {
+    return stored.openIntersection(intersection, suffixes, descending, hint, _ -> {});
+  }
+
+  /** Checks the lease for each entry (P5), since most entries need no access to the cache. */
+  private EntryCursor wrapCursor(EntryCursor sharedEntries) {
+    return () -> {
+      try (var _ = transaction.enterCall()) {
+        transaction.awaitLease();
+        return copyEntry(sharedEntries.readNext());
+      }
+    };
+  }
+
+  private static @Nullable TreeEntry copyEntry(@Nullable TreeEntry entry) {
+    return entry == null ? null : entry.createCopy();
+  }
+}
