@@ -23,4 +23,6 @@ At first, storage was half of the CPU time. Each checkpoint zeroed 2.5 MiB that 
 `ChangeLogPowerLossTest` found one defect. A process that was killed between creating the directory and syncing its parent left an
 entry that no later start synced, so a power loss could drop the whole directory. Every open now syncs the parent.
 
+The server's unit tests use the real stores too, so `MemoryChangeLog` is deleted, and `MemoryObjectStore` is only a model in the store's tests.
+
 Not simulated: races between the store's own threads, which `SegmentObjectStoreTest` covers with real ones, and damage to its files.

@@ -13,7 +13,8 @@ between peers. Two classes inferred clocks from the pings of 0.2. Nothing said w
 | A version for each message type, as in Kafka | Needs a table in the handshake and a round trip before the first request. Tagged fields cover the frequent case |
 | Protocol Buffers | Not measured. Loads and votes share large arrays with the chunk writer, which generated classes would copy |
 
-A message without tagged fields costs one comparison. Tags have one namespace for all messages, and fixed widths, because the reader
+A message without tagged fields costs one comparison. With the tagged client time, a small commit to a standalone server on tmpfs took 124, 106 and
+118 µs of CPU for client and server together, against 127, 115 and 130 µs before, alternately on a busy host. Tags have one namespace for all messages, and fixed widths, because the reader
 of a chunked message has no varints.
 
 `Message`, `MessageEncoder` and `MessageDecoder` stay three files. One file for each group would need a table of lambdas in place of

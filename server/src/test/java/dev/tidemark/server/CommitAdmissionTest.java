@@ -17,6 +17,9 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.storage.ChangeSet;
+import dev.tidemark.storage.ForwardingObjectStore;
+import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;
@@ -181,6 +184,18 @@ class CommitAdmissionTest {
 
   @Test
   void primaryRetainsOneCopyOfEachStagedEnvelope() {
+    // The files in memory would count as allocations of apply.
+    ObjectStore discardingStore =
+        new ForwardingObjectStore(TestStores.openStore()) {
+          @Override
+          public void apply(ChangeSet changes) {
+            store.apply(changes.tid(), List.of());
+          }
+        };
+    ScriptedServer server = new ScriptedServer(16 * MIB, MIB, discardingStore);
+    ScriptedServer.Client client = server.connect();
+    client.call(new AllocateOids(3, 0));
+
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     Write[] writes = {createObject(1, 525_000), createObject(2, 100), createObject(3, 525_000)};
     server.setCommitting(false);
@@ -193,6 +208,7 @@ class CommitAdmissionTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
         .as("bytes that apply allocates: two copies of the parts, but no envelopes")
         .isLessThan(5 * 525_000);
+    server.checkCommitMemory();
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.replication.Member;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ class CommitQueueTest {
   }
 
   private final ObjectStore slowStore =
-      new ForwardingObjectStore(new MemoryObjectStore()) {
+      new ForwardingObjectStore(TestStores.openStore()) {
         @Override
         public void apply(ChangeSet changes) {
           server.scheduler.consumeTime(applyDuration);

@@ -12,7 +12,6 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.ScriptedServer.Client;
 import dev.tidemark.storage.ForwardingObjectStore;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.VersionPart;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -102,7 +101,7 @@ class LargeLoadTest {
     Runnable onPart = () -> {};
 
     Store() {
-      super(new MemoryObjectStore());
+      super(TestStores.openStore());
     }
 
     @Override

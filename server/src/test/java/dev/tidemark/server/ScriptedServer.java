@@ -36,8 +36,7 @@ import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -64,7 +63,7 @@ final class ScriptedServer {
 
   final ManualScheduler scheduler = new ManualScheduler();
   final NodeCachingStore store;
-  final MemoryChangeLog changeLog;
+  final ChangeLog changeLog;
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
   final List<Member> members;
@@ -87,7 +86,7 @@ final class ScriptedServer {
   }
 
   ScriptedServer(long heapBytes, int changeTailBytes) {
-    this(heapBytes, changeTailBytes, new MemoryObjectStore());
+    this(heapBytes, changeTailBytes, TestStores.openStore());
   }
 
   ScriptedServer(long heapBytes, int changeTailBytes, ObjectStore objects) {
@@ -112,7 +111,7 @@ final class ScriptedServer {
     store = new NodeCachingStore(objects);
     this.members = members;
     this.term = term;
-    changeLog = new MemoryChangeLog(checkpoint.getLastTid());
+    changeLog = TestStores.openChangeLog(checkpoint.getLastTid());
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
@@ -172,7 +171,7 @@ final class ScriptedServer {
 
   /** Returns another server that starts from this one's state, which must have no commits. */
   ScriptedServer createNextPrimary() {
-    return createFromCheckpoint(new MemoryObjectStore());
+    return createFromCheckpoint(TestStores.openStore());
   }
 
   /** Returns this server after a restart with its store. This object must not be used again. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * with {@link #append} as the single writer. Reads may wait for the disk, and see every append that
  * has returned.
  */
-public interface ChangeLog extends AutoCloseable {
+public interface ChangeLog extends ChangeAppender, AutoCloseable {
   /**
    * A position in a superset of the OIDs that changed after some TID, up to {@link #lastTid}. It is
    * immutable and holds none of the OIDs.
@@ -46,21 +46,11 @@ public interface ChangeLog extends AutoCloseable {
    */
   record Commit(long tid, CommitId commitId, byte[] invalidation, CommitRecord record) {}
 
-  /** Returns the last appended TID, or the TID at which the empty log was created. */
-  long getLastTid();
-
   /** Returns the lowest {@code afterTid} that {@link #read} accepts. */
   long getExactFloorTid();
 
   /** Returns the lowest {@code afterTid} from which summaries and records reach the end. */
   long getSummaryFloorTid();
-
-  /**
-   * Appends one of the {@link InvalidationRecords}.
-   *
-   * @param commitId null for the start of an epoch, whose {@code record} is empty
-   */
-  void append(long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record);
 
   /**
    * Returns the first records in {@code (afterTid, maxTid]}: about {@code maxBytes}, and at least

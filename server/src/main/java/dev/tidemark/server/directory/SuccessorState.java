@@ -3,6 +3,8 @@ package dev.tidemark.server.directory;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.replication.microraft.OfflineLog;
@@ -20,11 +22,10 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.SalvagingEvaluator;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
-import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ChangeAppender;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
-import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.NodeMirroringStore;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -185,13 +187,12 @@ public final class SuccessorState {
   private static ReplicatedState applyEntries(
       ReplicatedState checkpoint, OfflineLog log, ObjectStore store, CommitEvaluator evaluator)
       throws IOException {
-    // A new cluster starts a new change log. This one is ahead of every commit, and so takes none.
-    ChangeLog changeLog = new MemoryChangeLog(Long.MAX_VALUE);
+
     StateMachine machine =
         new StateMachine(
             checkpoint,
             store,
-            changeLog,
+            new DiscardedChanges(),
             evaluator,
             FormatGate.UNMARKED,
             ServerSettings.DEFAULTS.changeTailBytes(),
@@ -199,5 +200,19 @@ public final class SuccessorState {
             (_, _) -> {});
     log.replayCommands(machine::apply);
     return machine.getState();
+  }
+
+  /**
+   * A new cluster starts a new change log. This one is ahead of every commit, and so takes none.
+   */
+  private static final class DiscardedChanges implements ChangeAppender {
+    @Override
+    public long getLastTid() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void append(
+        long tid, @Nullable CommitId commitId, byte[] invalidation, CommitRecord record) {}
   }
 }

@@ -7,7 +7,7 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.LogPosition;
-import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.ChangeAppender;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreWriter;
@@ -43,7 +43,7 @@ public final class StateMachine {
   private record Change(long tid, byte[] invalidation) {}
 
   private final StoreWriter store;
-  private final ChangeLog changeLog;
+  private final ChangeAppender changeLog;
   private final CommitEvaluator evaluator;
   private final FormatGate formatGate;
   private final ChangeTail tail;
@@ -60,7 +60,7 @@ public final class StateMachine {
   public StateMachine(
       ReplicatedState checkpoint,
       StoreWriter store,
-      ChangeLog changeLog,
+      ChangeAppender changeLog,
       CommitEvaluator evaluator,
       FormatGate formatGate,
       int tailBytes,

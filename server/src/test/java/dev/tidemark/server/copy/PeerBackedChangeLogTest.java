@@ -11,10 +11,10 @@ import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.PeerBackedChangeLog.BatchReply;
 import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.control.ControlClient;
@@ -95,7 +95,8 @@ class PeerBackedChangeLogTest {
           List.of(
               new Member(1, "127.0.0.1:" + slowListener.getPort(), "slow", true),
               new Member(2, "127.0.0.1:" + fastListener.getPort(), "fast", true));
-      ChangeLog log = new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> peers);
+      ChangeLog log =
+          new PeerBackedChangeLog(TestStores.openChangeLog(16), connections, () -> peers);
       for (int index = 0; index < 8; index++) {
         waitForBatch(log);
       }
@@ -126,7 +127,7 @@ class PeerBackedChangeLogTest {
             new PeerConnections(address -> ControlClient.connect(address, TIMEOUT))) {
       Member peer = new Member(1, "127.0.0.1:" + listener.getPort(), "peer", true);
       action.accept(
-          new PeerBackedChangeLog(new MemoryChangeLog(16), connections, () -> List.of(peer)));
+          new PeerBackedChangeLog(TestStores.openChangeLog(16), connections, () -> List.of(peer)));
     }
   }
 

@@ -14,10 +14,10 @@ import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.transport.Connection;
@@ -49,7 +49,7 @@ class PeerRepairTest {
       List.of(new Member(1, "a", "b", true), new Member(2, "c", "d", true));
 
   @TempDir Path directory;
-  private final ObjectStore peerStore = new MemoryObjectStore();
+  private final ObjectStore peerStore = TestStores.openStore();
   private final AtomicInteger requestCount = new AtomicInteger();
   private ReplicatedState peerState = ReplicatedState.createEmpty(new UUID(1, 2));
   private ObjectStore store;

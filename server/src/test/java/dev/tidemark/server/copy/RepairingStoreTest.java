@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.storage.ForwardingObjectStore;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ class RepairingStoreTest {
   void rewritesRecordThatOnlyThePageCacheHoldsIntact() {
     List<Version> repairs = new ArrayList<>();
     ObjectStore store =
-        new ForwardingObjectStore(new MemoryObjectStore()) {
+        new ForwardingObjectStore(TestStores.openStore()) {
           @Override
           public boolean verifyOnDevice(long oid) {
             return oid != DAMAGED_OID || !repairs.isEmpty();

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
-import dev.tidemark.storage.MemoryChangeLog;
 import dev.tidemark.transport.control.ControlException;
 import java.time.Instant;
 import java.util.UUID;
@@ -30,7 +30,7 @@ class CatchUpReaderTest {
   private final long restoredTid = state.getRestoredTid();
   private final long lastTid = restoredTid + 80;
   private final ChangeLog changeLog =
-      new ForwardingChangeLog(new MemoryChangeLog(lastTid)) {
+      new ForwardingChangeLog(TestStores.openChangeLog(lastTid)) {
         @Override
         public Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
           throw new ControlException(ErrorCode.UNAVAILABLE, "Server 2 is unavailable");

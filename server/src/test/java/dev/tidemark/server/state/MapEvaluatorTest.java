@@ -13,9 +13,9 @@ import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
-import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
@@ -58,7 +58,7 @@ class MapEvaluatorTest {
   })
   void versionsDoNotDependOnTheCache(long seed, int maxNodeBytes, long capacityBytes) {
     random.setSeed(seed);
-    Server server = new Server(new MemoryObjectStore(), capacityBytes, 0, ROOT_OID + 1);
+    Server server = new Server(TestStores.openStore(), capacityBytes, 0, ROOT_OID + 1);
     for (int count = 0; count < 1500; count++) {
       long[] expectedOids = logRandomWrite(maxNodeBytes);
       assertThat(server.applyNext().invalidatedOids()).isEqualTo(expectedOids);
@@ -75,8 +75,8 @@ class MapEvaluatorTest {
   @ValueSource(longs = {0, 100_000_000})
   void commitOfManyMapsGivesTheNodesOfOneCommitForEach(long capacityBytes) {
     int mapCount = 300;
-    Server combined = new Server(new MemoryObjectStore(), capacityBytes, 0, mapCount + 1);
-    Server separate = new Server(new MemoryObjectStore(), capacityBytes, 0, mapCount + 1);
+    Server combined = new Server(TestStores.openStore(), capacityBytes, 0, mapCount + 1);
+    Server separate = new Server(TestStores.openStore(), capacityBytes, 0, mapCount + 1);
     for (int round = 0; round < 6; round++) {
       List<Mutation> mutations = new ArrayList<>();
       for (long rootOid = 1; rootOid <= mapCount; rootOid++) {
@@ -104,7 +104,7 @@ class MapEvaluatorTest {
 
   @Test
   void aReplayBehindTheStoreReadsItsOwnTid() {
-    MemoryObjectStore store = new MemoryObjectStore();
+    ObjectStore store = TestStores.openStore();
     Server crashed = new Server(store, 1 << 20, 0, ROOT_OID + 1);
     long checkpointOid = 0;
     for (int tid = 1; tid <= 400; tid++) {
@@ -130,7 +130,7 @@ class MapEvaluatorTest {
     for (int count = 0; count < 4000; count++) {
       logRandomWrite(512);
     }
-    Server server = new Server(new MemoryObjectStore(), 30_000, 0, ROOT_OID + 1);
+    Server server = new Server(TestStores.openStore(), 30_000, 0, ROOT_OID + 1);
     server.applyNext();
     AtomicBoolean finished = new AtomicBoolean();
     Runnable reader =
@@ -158,7 +158,7 @@ class MapEvaluatorTest {
   void aResidentViewWaitsForNoDiskAndUsesWhatAnotherReaderLoaded() {
     AtomicInteger loadCount = new AtomicInteger();
     ObjectStore coldStore =
-        new ForwardingObjectStore(new MemoryObjectStore()) {
+        new ForwardingObjectStore(TestStores.openStore()) {
           @Override
           public Version load(long oid, long snapshotTid) {
             loadCount.incrementAndGet();
@@ -269,7 +269,7 @@ class MapEvaluatorTest {
 
   /** Stores every version whole. */
   private static final class Reference implements NodeStore {
-    final MemoryObjectStore store = new MemoryObjectStore();
+    final ObjectStore store = TestStores.openStore();
     private final Map<Long, TreeNode> nodes = new HashMap<>();
     private final Map<Long, WholeVersion> writes = new TreeMap<>();
     private long nextOid = ROOT_OID + 1;

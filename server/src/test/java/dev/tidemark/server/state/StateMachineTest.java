@@ -9,14 +9,15 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.replication.LogPosition;
+import dev.tidemark.server.TestStores;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.MemoryChangeLog;
-import dev.tidemark.storage.MemoryObjectStore;
+import dev.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,8 +29,8 @@ class StateMachineTest {
   private static final UUID FIRST_EPOCH = new UUID(1, 1);
   private static final ReplicatedState EMPTY = ReplicatedState.createEmpty(DATABASE_ID);
 
-  private final MemoryObjectStore store = new MemoryObjectStore();
-  private final MemoryChangeLog changeLog = new MemoryChangeLog(0);
+  private ObjectStore store = TestStores.openStore();
+  private final ChangeLog changeLog = TestStores.openChangeLog(0);
   private CommitEvaluator evaluator = new MapEvaluator(new NodeCachingStore(store));
   private StateMachine machine = open(EMPTY);
   private long lastIndex;
@@ -51,7 +52,10 @@ class StateMachineTest {
     apply(1, 1, new Command.Tick(1000, 0, 0));
     byte[] checkpoint = CheckpointCodec.encode(machine.getCheckpointableState());
     apply(1, 2, createCommit(11), createCommit(12), createCommit(13));
-    store.simulateCrash(1);
+    // A crash has left the store with the first commit only.
+    Mutation.WholeVersion first = new Put(0, store.load(0, 11).envelope());
+    store = TestStores.openStore();
+    store.apply(11, List.of(first));
 
     machine = open(CheckpointCodec.decode(checkpoint));
     assertThat(CheckpointCodec.encode(machine.getState())).isEqualTo(checkpoint);

@@ -18,7 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** A deterministic store on the heap, for tests and simulation. Its monitor guards all state. */
+/** A store on the heap, as a model for tests. Its monitor guards all state. */
 public final class MemoryObjectStore implements ObjectStore {
   private record Commit(long tid, List<WholeVersion> writes) {}
 
@@ -117,11 +117,6 @@ public final class MemoryObjectStore implements ObjectStore {
     syncedTid = lastTid;
     unsyncedCommitCount = 0;
     reclaimVersions();
-  }
-
-  /** Returns the number of commits applied since the last {@link #sync}. */
-  public synchronized int getUnsyncedCount() {
-    return unsyncedCommitCount;
   }
 
   /** Crashes and reopens. At most the first {@code survivorCount} unsynced commits survive. */
