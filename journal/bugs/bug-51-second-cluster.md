@@ -46,7 +46,7 @@ The argument overlooked that they need not after a reboot, and that time is an i
 | An expired server counts beside one that never expired | Keeps three voters available with one dead and one long restart. But it gives up the narrowing of bug 59, and lets one cut-off server revive the old cluster. Not built |
 | Retire the survivor first, and then wait | The first plan. A member that returns during the wait shows that the recovery is a mistake, but the survivor is then already retired |
 | Lock the survivor, poll the others for T, and then retire it | Chosen. The lock keeps it from voting just as well, a refusal changes nothing, and the wait overlaps the copy of the store |
-| T as a constant | Tests would wait for a minute. As a setting, it must be equal on all members, which nothing checks |
+| T as a constant | Tests would wait for a minute. It is a setting, which can [only be lowered](bug-262-marker-outlasts-recovery.md) |
 
 `models/rejoin.pml` has the expiry and the recovery as steps, and asserts that no election or commit follows.
 

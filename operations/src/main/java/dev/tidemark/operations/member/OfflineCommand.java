@@ -9,7 +9,6 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.directory.DataDirectory;
-import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.io.IOException;
@@ -18,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -45,6 +46,11 @@ abstract class OfflineCommand implements Callable<Integer> {
   /** Returns whether the command must not run while a member is in this state. */
   abstract boolean isBlockedBy(ServerStatus peer);
 
+  /** Returns whether the command must not run while another member does not disclose its state. */
+  boolean isBlockedByRefusal() {
+    return false;
+  }
+
   @Override
   public final Integer call() throws IOException {
     ServerConfig config = ServerConfig.read(getConfigFile(), Map.of());
@@ -52,7 +58,6 @@ abstract class OfflineCommand implements Callable<Integer> {
       checkPeers(config, config.getMembers());
       String message;
       try {
-        directory.getFormatGate().enterLevel(FormatLevels.MIN);
         message = execute(config, directory);
       } finally {
         PrivateFiles.adoptFilesOfRoot(directory.getPath());
@@ -70,6 +75,7 @@ abstract class OfflineCommand implements Callable<Integer> {
   final void checkPeers(ServerConfig config, List<Member> members) {
     var credentials =
         ConnectionOptions.loadCredentials(config.findCertificateDirectory().orElse(null));
+    NavigableMap<Integer, String> refusalsByMemberId = new ConcurrentSkipListMap<>();
     for (ServerStatus peer :
         ServerStatus.fetchAll(
                 members,
@@ -80,7 +86,12 @@ abstract class OfflineCommand implements Callable<Integer> {
                         config.get(Settings.DATABASE_ID),
                         config.getClusterId(),
                         credentials,
-                        STATUS_TIMEOUT))
+                        STATUS_TIMEOUT),
+                (member, failure) -> {
+                  if (failure.isAccessRefused() && member.id() != config.getSelf().id()) {
+                    refusalsByMemberId.put(member.id(), failure.getMessage());
+                  }
+                })
             .values()) {
       if (isBlockedBy(peer)) {
         throw new CommandException(
@@ -91,6 +102,14 @@ abstract class OfflineCommand implements Callable<Integer> {
                 : "Server %s is running, at TID %s; stop every server first"
                     .formatted(peer.memberId(), peer.lastTid()));
       }
+    }
+    Map.Entry<Integer, String> refusal = refusalsByMemberId.firstEntry();
+    if (refusal != null && isBlockedByRefusal()) {
+      throw new CommandException(
+          ExitCode.IN_USE,
+          ("Server %s may be running, but its state is unknown (%s). Correct that and start this"
+                  + " server normally, or stop the process at that address first")
+              .formatted(refusal.getKey(), refusal.getValue()));
     }
   }
 }

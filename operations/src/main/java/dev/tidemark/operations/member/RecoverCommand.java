@@ -51,6 +51,11 @@ final class RecoverCommand extends OfflineCommand {
   }
 
   @Override
+  boolean isBlockedByRefusal() {
+    return true;
+  }
+
+  @Override
   String execute(ServerConfig config, DataDirectory directory) throws IOException {
     if (targetDirectory == null ? cluster.hasOptions() : !cluster.hasServers()) {
       throw new CommandException(

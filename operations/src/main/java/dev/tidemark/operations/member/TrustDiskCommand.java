@@ -6,6 +6,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.directory.DataDirectory;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.status.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,11 @@ final class TrustDiskCommand extends OfflineCommand {
   @Override
   String execute(ServerConfig config, DataDirectory directory) throws IOException {
     directory.getIdentity().checkNotRetired(directory.getPath());
+    if (directory.getIdentity().kind() == ClusterKind.STANDALONE) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "A standalone server needs no verification. If it refuses its log, use 'tidemark member recover'");
+    }
     if (!Files.isDirectory(directory.getLogDirectory())) {
       throw new CommandException(
           ExitCode.USAGE,
@@ -40,6 +46,7 @@ final class TrustDiskCommand extends OfflineCommand {
     }
     dataLoss.checkAccepted(RISK, config, directory);
     directory.upgradeIdentity(config);
+    directory.getFormatGate().enterLevel(FormatLevels.MIN);
     ClusterKind kind = directory.getClusterKind();
     MicroRaftLog.trustDisk(
         config.createLogSettings(directory.getLogDirectory(), kind, false, null));

@@ -227,7 +227,7 @@ class SupersededServersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recoveryChangesNothingIfAMemberReturnsDuringIt(boolean usesNewDirectory) throws IOException {
-    TestCluster.setMarkerExpiry(cluster, 0, "2m");
+    TestCluster.setMarkerExpiry(cluster, 0, "60s");
     List<Object> arguments =
         new ArrayList<>(List.of("recover", "--config", configFile, "--accept-data-loss"));
     Path stagingDirectory = cluster.getDataDirectory(0).resolve("recovered");

@@ -99,10 +99,13 @@ public final class Settings {
       register(
           Setting.createDuration(
               "replication.election_timeout", LogSettings.DEFAULT_ELECTION_TIMEOUT, "50ms", "1m"));
+
+  /** The default is the maximum, because a forced recovery cannot ask the members that are down. */
   public static final Setting<Duration> MARKER_EXPIRY =
       register(
           Setting.createDuration(
-              "replication.marker_expiry", LogSettings.DEFAULT_MARKER_EXPIRY, "1s", "24h"));
+              "replication.marker_expiry", LogSettings.DEFAULT_MARKER_EXPIRY, "1s", "60s"));
+
   public static final Setting<Long> RETAINED_LOG_SIZE =
       register(
           Setting.createSize(

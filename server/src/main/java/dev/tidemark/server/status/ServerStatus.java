@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -70,6 +71,15 @@ public record ServerStatus(
    */
   public static Map<Integer, ServerStatus> fetchAll(
       List<Member> members, UUID databaseId, Function<String, ControlClient> connector) {
+    return fetchAll(members, databaseId, connector, (_, _) -> {});
+  }
+
+  /** Also passes each failed request to {@code failureListener}, on any thread. */
+  public static Map<Integer, ServerStatus> fetchAll(
+      List<Member> members,
+      UUID databaseId,
+      Function<String, ControlClient> connector,
+      BiConsumer<Member, ControlException> failureListener) {
     Map<Integer, ServerStatus> statuses = new ConcurrentSkipListMap<>();
     try (ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Member member : members) {
@@ -80,8 +90,8 @@ public record ServerStatus(
                 if (status.memberId() == member.id() && status.databaseId().equals(databaseId)) {
                   statuses.put(member.id(), status);
                 }
-              } catch (ControlException _) {
-                // The member is absent from the result.
+              } catch (ControlException failure) {
+                failureListener.accept(member, failure);
               }
             });
       }

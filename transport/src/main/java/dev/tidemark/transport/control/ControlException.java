@@ -1,6 +1,7 @@
 package dev.tidemark.transport.control;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.VersionRange;
 
 /** A control request that failed. */
 public final class ControlException extends RuntimeException {
@@ -14,5 +15,11 @@ public final class ControlException extends RuntimeException {
   /** Returns the server's code, or {@code UNAVAILABLE} after a timeout or a closed connection. */
   public ErrorCode getCode() {
     return code;
+  }
+
+  /** Returns whether a server answered, but a certificate, a user or a version was refused. */
+  public boolean isAccessRefused() {
+    return code == ErrorCode.PERMISSION_DENIED
+        || String.valueOf(getMessage()).contains(VersionRange.MISMATCH_PREFIX);
   }
 }
