@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.sampling.distribution.AliasMethodDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers open-loop load. Dispatcher threads draw independent Poisson arrivals, and start a virtual
@@ -25,6 +26,9 @@ import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
  * counts from the intended time, so a late dispatcher cannot hide a stall.
  */
 public final class LoadGenerator {
+  /** The rates of successful transactions. */
+  public record Goodput(double commitsPerSecond, double loadsPerSecond) {}
+
   private static final double MAX_RATE_PER_DISPATCHER = 50_000;
   private static final List<TransactionType> TYPES = List.of(TransactionType.values());
 
@@ -35,6 +39,7 @@ public final class LoadGenerator {
   private final int maxInFlight;
   private final SplittableRandom seeds;
   private volatile boolean stopped;
+  private volatile @Nullable LoadMeter currentMeter;
 
   /**
    * Creates a generator for the fleet's share of the load.
@@ -86,6 +91,7 @@ public final class LoadGenerator {
     double totalRate = Arrays.stream(rates).sum();
     int dispatcherCount = (int) Math.ceil(totalRate / MAX_RATE_PER_DISPATCHER);
     LoadMeter meter = new LoadMeter(serverCpuTimes, target);
+    currentMeter = meter;
     long endNanos;
     try (VisibilityProbe probe =
         new VisibilityProbe(
@@ -113,6 +119,12 @@ public final class LoadGenerator {
       endNanos = System.nanoTime();
     }
     return meter.finish(scale, endNanos);
+  }
+
+  /** Returns the rates from the start of the current {@link #run} until now, on any thread. */
+  public Goodput getGoodput() {
+    LoadMeter meter = currentMeter;
+    return meter == null ? new Goodput(0, 0) : meter.getGoodput();
   }
 
   /** Ends the arrivals of the current and every later {@link #run}. Any thread may call it. */

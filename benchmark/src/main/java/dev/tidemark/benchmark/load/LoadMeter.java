@@ -92,6 +92,13 @@ final class LoadMeter {
     failures.merge(listed ? cause : prefix + "other causes", 1L, Long::sum);
   }
 
+  /** Returns the rates of the transactions that have succeeded so far. */
+  LoadGenerator.Goodput getGoodput() {
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    return new LoadGenerator.Goodput(
+        getCounter(Counter.COMMITS).sum() / seconds, getCounter(Counter.LOADS).sum() / seconds);
+  }
+
   /** Describes the time since the previous call. */
   String takeInterval() {
     long nowNanos = System.nanoTime();

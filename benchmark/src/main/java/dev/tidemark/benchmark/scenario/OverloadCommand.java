@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.benchmark.load.Fleet;
+import dev.tidemark.benchmark.load.LoadGenerator.Goodput;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.setup.Options;
@@ -96,12 +97,16 @@ public final class OverloadCommand extends ScenarioCommand {
     }
   }
 
+  /** Goodput is taken while load is offered. The time to drain afterwards has its own target. */
   private void overloadAllTransactions(Testbed testbed, Fleet fleet, ScenarioReport.Builder report)
       throws IOException, InterruptedException {
     double peakCommitRate = 1;
     double peakLoadRate = 1;
     for (double factor : PEAK_SEARCH_FACTORS) {
-      StepReport step = runLoad(testbed, fleet, factor * score, period);
+      Testbed.RunningLoad stepLoad = testbed.startLoad(fleet, testbed.workload(), factor * score);
+      Thread.sleep(period);
+      Goodput step = stepLoad.getGoodput();
+      stepLoad.stop();
       peakCommitRate = Math.max(peakCommitRate, step.commitsPerSecond());
       peakLoadRate = Math.max(peakLoadRate, step.loadsPerSecond());
     }
@@ -120,7 +125,8 @@ public final class OverloadCommand extends ScenarioCommand {
         "overload: servers' resident memory at the end, MiB",
         (double) (ServerMemory.readResidentBytes(testbed.cluster()) >> 20));
     long endNanos = System.nanoTime();
-    StepReport overload = load.stop();
+    Goodput overload = load.getGoodput();
+    load.stop();
     report.addAtMost(
         "overload: seconds until its last transaction ended",
         Testbed.getSecondsSince(endNanos),
@@ -150,8 +156,9 @@ public final class OverloadCommand extends ScenarioCommand {
     Testbed.RunningLoad renderLoad =
         testbed.startLoad(fleet, type -> type == TransactionType.RENDER ? type.getRate(scale) : 0);
     Thread.sleep(period);
+    Goodput writes = writeLoad.getGoodput();
     StepReport renders = renderLoad.stop();
-    StepReport writes = writeLoad.stop();
+    writeLoad.stop();
     report.addFigure("writes: commits a second", Math.rint(writes.commitsPerSecond()));
     report.addAtMost(
         "writes: render p99, ms", Testbed.getP99Millis(renders, Measurement.Series.RENDER), 5);

@@ -57,6 +57,10 @@ record Testbed(
       this.measurement = startTask(() -> generator.run(scale, Duration.ofDays(1), log));
     }
 
+    LoadGenerator.Goodput getGoodput() {
+      return generator.getGoodput();
+    }
+
     StepReport stop() {
       generator.stop();
       StepReport step = StepReport.of(awaitTask(measurement));
