@@ -179,7 +179,7 @@ public interface TidemarkClient extends AutoCloseable {
 
   /**
    * Returns what was recorded with the commit {@code tid}. It is empty if no commit has that TID,
-   * or if the server's change log no longer has it.
+   * or if no server's change log has it any longer.
    */
   Optional<CommitDetails> findCommit(long tid);
 

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,18 @@ public interface ChangeLog extends ChangeAppender, AutoCloseable {
    *     unavailable
    */
   default @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
+    return null;
+  }
+
+  /** Returns the record of the commit {@code tid}, or null if this log has no such commit. */
+  default @Nullable CommitRecord findRecord(long tid) {
+    List<CommitRecord> records = new ArrayList<>(1);
+    var _ = visitCommits(tid - 1, tid, commit -> records.add(commit.record()));
+    return records.isEmpty() ? null : records.getFirst();
+  }
+
+  /** Like {@link #findRecord}, but from other servers' logs, as {@link #readFromPeers} reads. */
+  default @Nullable CommitRecord findRecordOnPeers(long tid) {
     return null;
   }
 

@@ -47,6 +47,11 @@ public abstract class ForwardingChangeLog implements ChangeLog {
   }
 
   @Override
+  public @Nullable CommitRecord findRecordOnPeers(long tid) {
+    return changeLog.findRecordOnPeers(tid);
+  }
+
+  @Override
   public boolean visitCommits(long afterTid, long maxTid, Predicate<Commit> visitor) {
     return changeLog.visitCommits(afterTid, maxTid, visitor);
   }

@@ -87,14 +87,20 @@ class DamagedChangeLogTest {
   }
 
   @Test
-  void containsTidUsesTheRecordsOfPeers() throws IOException {
+  void containsTidAndFindCommitUseTheRecordsOfPeers() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start();
         TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(0))) {
       long firstTid = commitAroundUnusedTid(client);
-      damageChangeLog(cluster, 0, client.getLastTid());
+      byte[] metadata = {1, 2, 3};
+      long lastTid =
+          client.begin().setMetadata(metadata).create(client.allocateOids(1), new byte[1]).commit();
+      damageChangeLog(cluster, 0, lastTid);
 
       assertThat(client.containsTid(firstTid)).isTrue();
       assertThat(client.containsTid(firstTid + TID_STEP)).isFalse();
+      assertThat(client.findCommit(lastTid))
+          .hasValueSatisfying(details -> assertThat(details.metadata()).isEqualTo(metadata));
+      assertThat(client.findCommit(firstTid + TID_STEP)).isEmpty();
     }
   }
 

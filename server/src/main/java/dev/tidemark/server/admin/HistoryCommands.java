@@ -1,5 +1,6 @@
 package dev.tidemark.server.admin;
 
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Verdict;
@@ -57,6 +58,17 @@ public final class HistoryCommands {
           return Json.encode(
               new PeerBackedChangeLog.BatchReply(
                   current.getChangeLog().read(request.afterTid(), maxTid, request.maxBytes())));
+        });
+    commands.register(
+        PeerBackedChangeLog.RECORD_COMMAND,
+        Role.SERVER,
+        body -> {
+          long tid = Json.decode(body, PeerBackedChangeLog.BatchRequest.class).maxTid();
+          Replica current = replica.get();
+          awaitTid(current.getCore(), tid);
+          CommitRecord record = current.getChangeLog().findRecord(tid);
+          return Json.encode(
+              new PeerBackedChangeLog.RecordReply(record == null ? null : record.getBytes()));
         });
     commands.register(
         LOCATE,

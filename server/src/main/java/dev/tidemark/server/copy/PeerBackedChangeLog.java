@@ -1,6 +1,7 @@
 package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.replication.Member;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,11 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
 
   /** Takes a {@link BatchRequest}, and returns a {@link BatchReply}. */
   public static final String BATCH_COMMAND = "history.batch";
+
+  /**
+   * Takes a {@link BatchRequest} for the commit {@code maxTid}, and returns a {@link RecordReply}.
+   */
+  public static final String RECORD_COMMAND = "history.record";
 
   /**
    * Other reads from peers queue behind a caller. So it waits for a batch only this long, plus
@@ -46,6 +53,11 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
 
   /** {@code batch} is null if the peer has discarded the records too. */
   public record BatchReply(@Nullable Invalidations batch) {}
+
+  /** {@code record} is null if the peer has no such commit. */
+  public record RecordReply(byte @Nullable [] record) {}
+
+  private record PeerRead(String command, BatchRequest request) {}
 
   private final Set<Integer> failedMemberIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> probedMemberIds = ConcurrentHashMap.newKeySet();
@@ -71,12 +83,28 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
 
   @Override
   public @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
+    return askPeers(
+        new PeerRead(BATCH_COMMAND, new BatchRequest(afterTid, maxTid, maxBytes)),
+        reply -> Json.decode(reply, BatchReply.class).batch());
+  }
+
+  @Override
+  public @Nullable CommitRecord findRecordOnPeers(long tid) {
+    byte[] record =
+        askPeers(
+            new PeerRead(RECORD_COMMAND, new BatchRequest(tid - 1, tid, 0)),
+            reply -> Json.decode(reply, RecordReply.class).record());
+    return record == null ? null : CommitRecord.wrapBytes(record);
+  }
+
+  /** Returns the first result of {@code decoder} that is not null. */
+  private <T> @Nullable T askPeers(PeerRead read, Function<byte[], @Nullable T> decoder) {
     ControlException unavailability = null;
     for (Member peer : listPeersBySpeed()) {
       try {
-        Invalidations batch = fetchBatch(peer, new BatchRequest(afterTid, maxTid, maxBytes));
-        if (batch != null) {
-          return batch;
+        T result = decoder.apply(fetchReply(peer, read));
+        if (result != null) {
+          return result;
         }
       } catch (ControlException failure) {
         unavailability = failure;
@@ -97,44 +125,41 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   }
 
   /** After a failure, only probes wait for {@code peer}, so that it blocks no thread. */
-  private @Nullable Invalidations fetchBatch(Member peer, BatchRequest request) {
+  private byte[] fetchReply(Member peer, PeerRead read) {
     if (failedMemberIds.contains(peer.id())) {
-      startProbe(peer, request);
+      startProbe(peer, read);
     } else {
       long timeoutNanos = MIN_WAIT_NANOS + 2 * replyNanosByMemberId.getOrDefault(peer.id(), 0L);
-      Optional<BatchReply> reply =
-          startRequest(peer, request)
+      Optional<byte[]> reply =
+          startRequest(peer, read)
               .completeOnTimeout(Optional.empty(), timeoutNanos, TimeUnit.NANOSECONDS)
               .join();
       if (reply.isPresent()) {
-        return reply.get().batch();
+        return reply.get();
       }
       failedMemberIds.add(peer.id());
     }
     throw new ControlException(
         ErrorCode.UNAVAILABLE,
         "This server lacks the changes after TID %s, and server %s, which may have them, is unavailable"
-            .formatted(request.afterTid(), peer.id()));
+            .formatted(read.request().afterTid(), peer.id()));
   }
 
-  /** Sends {@code request} without waiting, unless a probe of {@code peer} is in flight. */
-  private void startProbe(Member peer, BatchRequest request) {
+  /** Sends {@code read} without waiting, unless a probe of {@code peer} is in flight. */
+  private void startProbe(Member peer, PeerRead read) {
     if (probedMemberIds.add(peer.id())) {
-      var _ = startRequest(peer, request).whenComplete((_, _) -> probedMemberIds.remove(peer.id()));
+      var _ = startRequest(peer, read).whenComplete((_, _) -> probedMemberIds.remove(peer.id()));
     }
   }
 
-  private CompletableFuture<Optional<BatchReply>> startRequest(Member peer, BatchRequest request) {
-    return CompletableFuture.supplyAsync(
-        () -> tryRequestBatch(peer, request), Thread::startVirtualThread);
+  private CompletableFuture<Optional<byte[]>> startRequest(Member peer, PeerRead read) {
+    return CompletableFuture.supplyAsync(() -> tryRequest(peer, read), Thread::startVirtualThread);
   }
 
-  private Optional<BatchReply> tryRequestBatch(Member peer, BatchRequest request) {
+  private Optional<byte[]> tryRequest(Member peer, PeerRead read) {
     long startNanos = System.nanoTime();
     try {
-      BatchReply reply =
-          Json.decode(
-              connections.runCommand(peer, BATCH_COMMAND, Json.encode(request)), BatchReply.class);
+      byte[] reply = connections.runCommand(peer, read.command(), Json.encode(read.request()));
       replyNanosByMemberId.put(peer.id(), System.nanoTime() - startNanos);
       failedMemberIds.remove(peer.id());
       return Optional.of(reply);
@@ -142,7 +167,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
       LOGGER.warn(
           "Server {} cannot supply the changes after TID {}: {}",
           peer.id(),
-          request.afterTid(),
+          read.request().afterTid(),
           failure.getMessage());
       return Optional.empty();
     }

@@ -11,7 +11,6 @@ import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.transport.control.ControlException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -131,11 +130,14 @@ public final class CatchUpReader {
   }
 
   private @Nullable Invalidations readFromPeers(long afterTid, long lastTid, int maxBytes) {
-    // Every change log of a restored cluster starts at its restored TID.
-    long floorTid = Math.max(expiredTid.getAsLong(), state.get().getRestoredTid());
-    return afterTid < floorTid || afterTid >= lastTid
+    return afterTid < getPeerFloorTid() || afterTid >= lastTid
         ? null
         : changeLog.readFromPeers(afterTid, lastTid, maxBytes);
+  }
+
+  /** Every change log of a restored cluster starts at its restored TID. */
+  private long getPeerFloorTid() {
+    return Math.max(expiredTid.getAsLong(), state.get().getRestoredTid());
   }
 
   /** Returns the next parts of the summary after {@code afterTid}, or null if they are gone. */
@@ -154,18 +156,24 @@ public final class CatchUpReader {
     }
   }
 
-  /** Returns the record of the commit {@code tid}, if this server's change log has it. */
-  FoundCommit findCommit(long tid) {
-    List<CommitRecord> records = new ArrayList<>(1);
-    if (tid > 0 && tid <= tail.getLastTid()) {
-      var _ =
-          readIfIntact(
-              tid - 1,
-              () -> changeLog.visitCommits(tid - 1, tid, commit -> records.add(commit.record())));
+  /** Returns the record of the commit {@code tid}, or nothing if this server lacks the records. */
+  Optional<FoundCommit> findCommitLocally(long tid) {
+    if (tid <= 0 || tid > tail.getLastTid()) {
+      return Optional.of(describeCommit(null));
     }
-    CommitRecord record = records.isEmpty() ? CommitRecord.EMPTY : records.getFirst();
-    return new FoundCommit(
-        !records.isEmpty(), record.getClientName(), record.getLabel(), record.getMetadata());
+    CommitRecord record = readIfIntact(tid - 1, () -> changeLog.findRecord(tid));
+    boolean isKnown =
+        record != null || (tid > damagedThroughTid && tid > changeLog.getExactFloorTid());
+    return isKnown ? Optional.of(describeCommit(record)) : Optional.empty();
+  }
+
+  /**
+   * Follows an empty {@link #findCommitLocally}, and answers as far as any server knows.
+   *
+   * @throws ControlException if a peer that may have the record is unavailable
+   */
+  FoundCommit findCommitOnPeers(long tid) {
+    return describeCommit(tid > getPeerFloorTid() ? changeLog.findRecordOnPeers(tid) : null);
   }
 
   /**
@@ -195,6 +203,12 @@ public final class CatchUpReader {
   private long skipImpossibleTids(long minimumTid) {
     ReplicatedState current = state.get();
     return current.skipForeignResidues(current.skipAbandonedTids(minimumTid));
+  }
+
+  private static FoundCommit describeCommit(@Nullable CommitRecord found) {
+    CommitRecord record = found == null ? CommitRecord.EMPTY : found;
+    return new FoundCommit(
+        found != null, record.getClientName(), record.getLabel(), record.getMetadata());
   }
 
   private static long getFirstTid(@Nullable Invalidations batch, long defaultTid) {

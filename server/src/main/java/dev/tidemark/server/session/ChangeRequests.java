@@ -67,7 +67,10 @@ final class ChangeRequests {
   }
 
   void findCommit(long requestId, long tid) {
-    queue.addRead(requestId, 0, reads.changes(), () -> reader.findCommit(tid));
+    addRequest(
+        requestId,
+        () -> reader.findCommitLocally(tid).map(Message.class::cast),
+        () -> reader.findCommitOnPeers(tid));
   }
 
   void sendParts() {
