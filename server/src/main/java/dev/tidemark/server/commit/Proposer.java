@@ -189,7 +189,7 @@ final class Proposer {
         expectedSequence);
     SentEntry sent = entriesInFlight.remove();
     bytesInFlight -= sent.sizeBytes();
-    commits.recordProgress(progress, scheduler.getNanos());
+    commits.recordOwnProgress(progress, scheduler.getNanos());
     List<@Nullable Completion> completions = sent.completions();
     for (int index = 0; index < completions.size(); index++) {
       Completion completion = completions.get(index);
@@ -326,8 +326,8 @@ final class Proposer {
   private void addNextPart(
       List<Command> commands, List<@Nullable Completion> completions, long nowNanos) {
     StagedCommit current = staged;
-    // A part joins other commands regardless, or a steady stream of them could starve it.
-    if (current == null || (commands.isEmpty() && !commits.isWindowOpen(nowNanos))) {
+
+    if (current == null || !commits.acceptsPart(!commands.isEmpty(), nowNanos)) {
       return;
     }
     commands.add(new Command.Stage(current.encoder.encodePart(maxInlineBytes)));
@@ -336,7 +336,7 @@ final class Proposer {
     long work =
         isLast
             ? current.remainingWork
-            : Math.min(current.remainingWork, CommitCost.computeCopyWork(maxInlineBytes));
+            : Math.min(current.remainingWork, CommitCost.computeByteWork(maxInlineBytes));
     current.remainingWork -= work;
     commits.addStagedWork(work, nowNanos);
     if (isLast) {

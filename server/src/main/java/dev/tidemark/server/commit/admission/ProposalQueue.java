@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The log is a FIFO queue, in which every commit and barrier waits for all earlier work. So a
  * <em>heavy</em> flow, which uses over a 16th of the members' time, may add only to a very short
- * backlog. The other flows pass it, up to a longer one.
+ * backlog. The other flows pass it, up to a longer one. A heavy flow of large commits is a
+ * <em>job</em>, as is a flow of batch commits, and a {@link JobPacer} spaces their work.
  */
 public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private static final long MAX_HEAVY_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -29,10 +30,8 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   /** A flow is heavy once it is this far ahead of its share. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** While other commits arrive, all batch commits together get a quarter of the time. */
-  private static final int BATCH_SHARE_DIVISOR = 4;
-
-  private static final long BATCH_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double JOB_TIME_SHARE = 2 / 3.0;
+  private static final double BATCH_TIME_SHARE = 0.25;
   private static final long MAX_UNSATURATED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MIN_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -58,8 +57,18 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private final FairQueue<T, Usage> queue;
   private final ApplyWindow window;
   private final AdmissionStatistics statistics;
-  private long nextBatchNanos;
-  private long lastNormalCommitNanos;
+  private final LogTimer logTimer;
+  private final JobPacer jobPacer;
+  private final JobPacer batchPacer;
+
+  /** The pacer of the commit that is being staged; null if it is no job's, or delays another. */
+  private @Nullable JobPacer stagedPacer;
+
+  /** The work of large commits in the entry that is being built. */
+  private long openLargeWork;
+
+  /** A job does not yield to the small commits of its own client. */
+  private long lastSmallClientId;
 
   /** {@code onShed} gets a commit that has waited too long and will not be logged. */
   public ProposalQueue(
@@ -75,8 +84,9 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
             scheduler, serviceClock, statistics, () -> new Usage(scheduler.getNanos()), onShed);
     this.window = new ApplyWindow(term, primaryId, nowNanos);
     this.statistics = statistics;
-    this.nextBatchNanos = nowNanos;
-    this.lastNormalCommitNanos = nowNanos - BATCH_YIELD_NANOS;
+    this.logTimer = new LogTimer(nowNanos);
+    this.jobPacer = new JobPacer(JOB_TIME_SHARE, nowNanos);
+    this.batchPacer = new JobPacer(BATCH_TIME_SHARE, nowNanos);
   }
 
   public void addCommit(FlowKey key, T commit, long nowNanos) {
@@ -94,19 +104,31 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     }
     boolean acceptsHeavy = window.getBacklogNanos(nowNanos) <= MAX_HEAVY_BACKLOG_NANOS;
     for (FairQueue.Flow<T, Usage> flow : queue.getReadyFlows()) {
+      JobPacer pacer = findPacer(flow, nowNanos);
       boolean mayStart =
-          flow.key.batch()
-              ? acceptsHeavy && nowNanos - nextBatchNanos >= 0
-              : acceptsHeavy || isLight(flow, nowNanos);
+          pacer == null
+              ? acceptsHeavy || isLight(flow, nowNanos)
+              : acceptsHeavy && pacer.isDue(nowNanos);
       if (mayStart && (acceptsStaged || !flow.getFirstItem().isStaged())) {
-        return serveFlow(flow, nowNanos);
+        return serveFlow(flow, pacer, nowNanos);
+      }
+      if (mayStart && pacer == null) {
+        stagedPacer = null;
       }
     }
     return null;
   }
 
-  /** Returns whether the log may take any work now. */
-  public boolean isWindowOpen(long nowNanos) {
+  /**
+   * Returns whether the next part of the staged commit may be logged. It may join an entry that has
+   * other commands whatever the backlog is, or a steady stream of those could starve it.
+   */
+  public boolean acceptsPart(boolean joinsEntry, long nowNanos) {
+    return (stagedPacer == null || stagedPacer.isDue(nowNanos))
+        && (joinsEntry || isWindowOpen(nowNanos));
+  }
+
+  private boolean isWindowOpen(long nowNanos) {
     return window.getBacklogNanos(nowNanos) <= MAX_BACKLOG_NANOS
         && window.getLagNanos(nowNanos) <= MAX_LAG_NANOS;
   }
@@ -124,12 +146,21 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
 
   /** Adds the {@code work} of a part of a staged commit to the entry that is being built. */
   public void addStagedWork(long work, long nowNanos) {
-    window.addWork(work, nowNanos);
+    openLargeWork += work;
+    addWork(work, stagedPacer, nowNanos);
   }
 
   /** Ends the entry that is being built. */
   public void recordEntry(long sequence, long nowNanos) {
     window.recordEntry(sequence, nowNanos);
+    logTimer.recordProposed(openLargeWork, nowNanos);
+    openLargeWork = 0;
+  }
+
+  /** Takes the primary's own report after each of its entries. */
+  public void recordOwnProgress(ApplyProgress report, long nowNanos) {
+    logTimer.recordApplied(report.busyNanos(), nowNanos);
+    recordProgress(report, nowNanos);
   }
 
   public void recordProgress(ApplyProgress report, long nowNanos) {
@@ -153,30 +184,65 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
         || queue.getWaitNanos(key, nowNanos) > MAX_UNSATURATED_WAIT_NANOS;
   }
 
+  private static boolean isHeavy(FairQueue.Flow<?, Usage> flow, long nowNanos) {
+    return flow.state.endNanos - nowNanos > MAX_BURST_NANOS;
+  }
+
   /** While a member is late, estimates may be far too low, which matters for larger commits. */
   private boolean isLight(FairQueue.Flow<T, Usage> flow, long nowNanos) {
-    return flow.state.endNanos - nowNanos <= MAX_BURST_NANOS
+    return !isHeavy(flow, nowNanos)
         && (flow.getFirstItem().work() <= MAX_SMALL_WORK
             || window.getLagNanos(nowNanos) <= MAX_BACKLOG_NANOS);
   }
 
-  private T serveFlow(FairQueue.Flow<T, Usage> flow, long nowNanos) {
+  /** Returns null unless the flow is a job. Others may be waiting for a lock holder's commit. */
+  private @Nullable JobPacer findPacer(FairQueue.Flow<T, Usage> flow, long nowNanos) {
+    if (flow.key.batch()) {
+      return batchPacer;
+    }
+    boolean isJob =
+        flow.getFirstItem().work() > MAX_SMALL_WORK
+            && isHeavy(flow, nowNanos)
+            && !flow.key.holdsLocks()
+            && flow.key.clientId() != lastSmallClientId;
+    return isJob ? jobPacer : null;
+  }
+
+  private T serveFlow(FairQueue.Flow<T, Usage> flow, @Nullable JobPacer pacer, long nowNanos) {
     T commit = queue.serveFlow(flow, nowNanos);
-    long applyNanos = window.estimateNanos(commit.work());
+    boolean isLarge = commit.work() > MAX_SMALL_WORK;
     flow.state.endNanos =
         nowNanos
             + Math.clamp(flow.state.endNanos - nowNanos, 0, 2 * MAX_BURST_NANOS)
-            + HEAVY_SHARE_DIVISOR * applyNanos;
+            + HEAVY_SHARE_DIVISOR
+                * (isLarge
+                    ? estimateBusyNanos(commit.work())
+                    : window.estimateNanos(commit.work()));
     if (!flow.key.batch()) {
-      lastNormalCommitNanos = nowNanos;
-    } else if (nowNanos - lastNormalCommitNanos < BATCH_YIELD_NANOS) {
-      // Polls are coarser than small commits, so a late turn shortens the next pause.
-      long lateNanos = Math.min(nowNanos - nextBatchNanos, MIN_POLL_DELAY_NANOS);
-      nextBatchNanos = nowNanos - lateNanos + BATCH_SHARE_DIVISOR * applyNanos;
+      batchPacer.recordOtherCommit(nowNanos);
     }
-    if (!commit.isStaged()) {
-      window.addWork(commit.work(), nowNanos);
+    if (!flow.key.batch() && !isLarge) {
+      jobPacer.recordOtherCommit(nowNanos);
+      lastSmallClientId = flow.key.clientId();
+    }
+    if (commit.isStaged()) {
+      stagedPacer = pacer;
+    } else {
+      openLargeWork += isLarge ? commit.work() : 0;
+      addWork(commit.work(), pacer, nowNanos);
     }
     return commit;
+  }
+
+  private void addWork(long work, @Nullable JobPacer pacer, long nowNanos) {
+    window.addWork(work, nowNanos);
+    if (pacer != null) {
+      pacer.recordTurn(estimateBusyNanos(work), nowNanos);
+    }
+  }
+
+  /** The log and apply work in parallel, so the slower one counts. */
+  private long estimateBusyNanos(long work) {
+    return Math.max(window.estimateNanos(work), logTimer.estimateNanos(work));
   }
 }

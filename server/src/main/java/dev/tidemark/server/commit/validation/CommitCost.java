@@ -74,16 +74,16 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   private static final int BYTES_PER_WORK = 1024;
   private static final int TYPICAL_OPERATION_BYTES = 24;
 
-  /** Returns the work of copying {@code sizeBytes} once. */
-  public static long computeCopyWork(long sizeBytes) {
-    return sizeBytes / BYTES_PER_WORK;
+  /** Returns the work of logging and storing {@code sizeBytes}. */
+  public static long computeByteWork(long sizeBytes) {
+    return COPY_COUNT * sizeBytes / BYTES_PER_WORK;
   }
 
   /** Like {@link #computeWork}, for a request that is not decoded yet. */
   public static long estimateWork(RequestSize size) {
     return COMMIT_WORK
         + WRITE_WORK * (size.writeCount() + size.mapBytes() / TYPICAL_OPERATION_BYTES)
-        + computeCopyWork(COPY_COUNT * (size.objectBytes() + Long.BYTES * size.idCount()));
+        + computeByteWork(size.objectBytes() + Long.BYTES * size.idCount());
   }
 
   /** Returns the work of applying a commit of this cost. */
@@ -94,9 +94,8 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     }
     return COMMIT_WORK
         + WRITE_WORK * writeCount
-        + computeCopyWork(
-            COPY_COUNT * (long) EntryCodec.getSize(Write.viewMutations(footprint.loggedWrites()))
-                + leafBytes);
+        + computeByteWork(EntryCodec.getSize(Write.viewMutations(footprint.loggedWrites())))
+        + leafBytes / BYTES_PER_WORK;
   }
 
   /** Returns the cost of a vote without the nodes of its maps. */

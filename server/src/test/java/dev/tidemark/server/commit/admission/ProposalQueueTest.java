@@ -45,7 +45,7 @@ class ProposalQueueTest {
 
     void applyEntry(long sequence, Commit commit) {
       long applyNanos = nanosPerWork * commit.work();
-      long arrivalNanos = scheduler.getNanos() + roundTripNanos;
+      long arrivalNanos = logEndNanos + roundTripNanos;
       lastLagNanos = Math.max(0, freeNanos - arrivalNanos);
       maxLagNanos = Math.max(maxLagNanos, lastLagNanos);
       freeNanos = arrivalNanos + lastLagNanos + applyNanos;
@@ -56,9 +56,11 @@ class ProposalQueueTest {
           () -> {
             lastReport = report;
 
-            queue.recordProgress(report, scheduler.getNanos());
             if (id == 0) {
+              queue.recordOwnProgress(report, scheduler.getNanos());
               commit.onApplied().run();
+            } else {
+              queue.recordProgress(report, scheduler.getNanos());
             }
             logCommits();
           });
@@ -97,6 +99,8 @@ class ProposalQueueTest {
   private final List<Member> members = List.of(new Member(0), new Member(1), new Member(2));
   private final List<Writer> writers = new ArrayList<>();
   private long roundTripNanos = MILLISECOND;
+  private long logNanosPerWork;
+  private long logEndNanos;
   private long nextSequence;
   private boolean pollScheduled;
 
@@ -107,9 +111,28 @@ class ProposalQueueTest {
     Writer job = addJob(commitWork);
     measureFor(Duration.ofSeconds(10));
 
-    assertThat(job.savedWork).isGreaterThan(7_500_000);
+    assertThat(job.savedWork).isGreaterThan(6_000_000);
     assertThat(editor.maxLatencyNanos).isLessThan(1000L * commitWork + 8 * MILLISECOND);
     assertThat(statistics.shedCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void jobThatSaturatesTheLogLeavesItIdleForOthers(int roundTripMillis) {
+    roundTripNanos = roundTripMillis * MILLISECOND;
+    logNanosPerWork = 5_000;
+    Writer job = addJob(1_500);
+    measureFor(Duration.ofSeconds(5));
+    long workAlone = job.savedWork;
+    assertThat(workAlone).isGreaterThan(900_000);
+
+    Writer editor = addEditor();
+    // This model has no limit on the bytes in flight, so the job's earlier backlog is long.
+    runFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(5));
+
+    assertThat(job.savedWork).isGreaterThan(workAlone / 2);
+    assertThat(editor.maxLatencyNanos).isLessThan(roundTripNanos + 12 * MILLISECOND);
   }
 
   @Test
@@ -125,7 +148,7 @@ class ProposalQueueTest {
     measureFor(Duration.ofSeconds(30));
 
     assertThat(members).allMatch(member -> member.maxLagNanos < 400 * MILLISECOND);
-    assertThat(job.savedWork * 80_000).isGreaterThan(22_000 * MILLISECOND);
+    assertThat(job.savedWork * 80_000).isGreaterThan(18_000 * MILLISECOND);
   }
 
   @Test
@@ -216,6 +239,7 @@ class ProposalQueueTest {
     long nowNanos = scheduler.getNanos();
     for (Commit commit; (commit = queue.pollCommit(true, nowNanos)) != null; nextSequence++) {
       queue.recordEntry(nextSequence, nowNanos);
+      logEndNanos = Math.max(logEndNanos, nowNanos) + logNanosPerWork * commit.work();
       for (Member member : members) {
         member.applyEntry(nextSequence, commit);
       }
