@@ -267,7 +267,7 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
-            <arg>-Xlint:all,-processing,-restricted,-serial,-try,-classfile</arg>
+            <arg>-Xlint:all,-processing,-restricted,-serial,-try,-classfile,-exports,-missing-explicit-ctor,-requires-automatic,-requires-transitive-automatic</arg>
             <arg>-Werror</arg>
             <arg>-parameters</arg>
             <arg>-XDcompilePolicy=simple</arg>
@@ -298,6 +298,7 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
+              <useModulePath>false</useModulePath>
               <compilerArgs combine.children="append">
                 <arg>${errorprone.test}</arg>
               </compilerArgs>
@@ -313,6 +314,7 @@
           <includes>
             <include>${tidemark.testedPackage}/**/*Test.java</include>
           </includes>
+          <useModulePath>false</useModulePath>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>

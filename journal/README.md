@@ -94,6 +94,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 ## Testing and the build
 
 - [The real store in the simulation](simulated-store.md)
+- [Modules and packages](layout.md)
 - [Deterministic simulation](simulation.md)
 - [The real log in the simulation](simulated-replication.md)
 - [Fault testing](fault-testing.md)

@@ -1,0 +1,9 @@
+/** Transactions on objects and maps of bytes, through a verified local cache. */
+module dev.tidemark.client {
+  requires transitive dev.tidemark.tree;
+  requires dev.tidemark.transport;
+  requires static micrometer.core;
+
+  exports dev.tidemark.client;
+  exports dev.tidemark.client.metrics;
+}
