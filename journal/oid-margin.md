@@ -9,7 +9,7 @@ that no restore can fix this. Only the issuing cluster can.
 ## Options
 
 The rule to keep: for every earlier state with next OID n and age a, the present next OID is at most n + margin(n, a). The cluster does not
-know which states were copied, since `member recover` also works on a lagging member or on a copied directory. All figures here are calculated.
+know which states were copied, since `member recover` also works on a lagging member or on a copied directory. The figures in this table are calculated.
 
 | Option | Outcome |
 |---|---|
@@ -27,6 +27,8 @@ to a backup from the pause's last second.
 
 Clients get the margin less 2^29. That reserve is for the nodes of maps, whose OIDs the apply step issues without asking, and for an age that the restore
 underestimates: 2^29 is 42 minutes of growth. A bulk load thus has 537 million OIDs at once, and a load of a billion at 500,000 a second waits for about 7 minutes in all.
+
+On a real server, a client that had claimed 536 million OIDs went on to allocate 5.7 million in 20 s, one at a time, with delays but no error.
 
 The history starts with a command of its own, not at the upgrade's checkpoint. Members replay from different checkpoints, and would
 otherwise differ, or replay a large claim of 0.3 into a history that then blocks all allocations.

@@ -27,6 +27,8 @@
 - **A message of its own.** A field would be needed in `Hello`, `ControlHello` and `Identify`, and each sender would have to set it. `Connector.selectDatabase` puts `SelectDatabase` into the first write of every
   connection, so surveys, probes, commands and the links between members cannot omit it. A foreign server then looks like one that is down, and the tally needs no change.
 - **Rejected: the ID in the certificate directory.** `init --authority` promises that earlier certificates stay valid. Databases that share an authority use `ID@` as well.
+- **Cost.** One more handler before each message. `TransportBenchmark plain 100 500` took 6.0, 5.6 and 5.3 µs of the server's CPU for a load with it, and 5.6, 5.1 and 5.8 without,
+  alternately on a busy host.
 - **Limit.** Behind a proxy on the server's host, every client looks local, so the ID is checked but not required.
 - **Tests.** `DatabaseCheckTest`, and `ClusterIdentityTest.foreignClusterAtEveryAddressIsRefusedByAClientOrCommandThatNamesItsDatabase`, which replaces the expected failure. Three servers and
   their clients, commands and agent were also run in four network namespaces.

@@ -32,4 +32,6 @@ The promise is about allocations after the claim's return, so waiting does keep 
 - **Found on the way.** The agent skipped the claim of any OID below the database's next one, although its own pool could hold it. It now skips only OIDs that it has handed out or claimed.
 - **Rejected: blocks that expire 3 s after their allocation.** That needs no notice, but a client that creates a few objects a second would pay a log entry every 3 s, inside a transaction.
 - **Rejected: acknowledgments by all clients.** They would end the wait after about a second, but need a protocol across all servers.
+- **Cost.** A ZODB worker that creates 10,000 objects in a transaction took 60, 61 and 67 µs of CPU for each, against 53, 63 and 63 with 0.3. With 11 objects it took 85, 78 and 86 µs, against
+  71, 94 and 91. The runs alternated on a busy host, and include the release's other changes.
 - **Tests.** `ClaimedOidsTest`, `PooledOidsTest`, `OidPoolLeaseTest` and `test_oids.py`.
