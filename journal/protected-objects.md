@@ -42,5 +42,9 @@ A database of db585327 with 20,000 articles and 5.06 million entries, on one ser
 old maps in 65 s. `index check` and `verify` found nothing. That is about 260 members a second, from one thread that waits for each commit and each unique key. It was not tuned, and is far too slow for 300 million objects;
 they need a build that sorts the entries.
 
+The build itself is about as fast as before. For a word index of 4,000 texts of 350 words, in three alternating runs on a busy host, the second `buildIndex` took 8.6, 8.5 and 10.5 s with db585327,
+and 9.0, 8.1 and 10.9 s afterwards; the first took 9.4, 9.4 and 10.6 s against 11.6, 10.2 and 12.1 s. Dropping that index took 3.3 to 5.2 s with either, which a rebuild adds. The lookups of unique keys are not the limit:
+for 30,000 small members, the command rebuilt a unique index in 4 to 5 s and a non-unique one in 3 s.
+
 The server's CPU time for each of 3,000 sequential edits of a title was 500, 487 and 273 µs with db585327, and 353, 400 and 313 µs afterwards (the best of six rounds, on a busy
 host). The spread is larger than the difference, so this shows no gain from the removed read of a resident object.

@@ -1,7 +1,7 @@
 # Bug 243: some translated key functions gave other keys than Java
 
 **Found by** an independent model-written test, which compared 100 functions with the JVM's results on 150 members of a running server.
-16 were accepted and gave other keys, or threw where Java does not.
+17 were accepted and gave other keys, or threw where Java does not.
 
 | Function | Java | Index |
 |---|---|---|
