@@ -7,6 +7,7 @@ import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.CommitContext;
+import dev.tidemark.server.commit.LockStorage;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.commit.budget.CommitLimits;
@@ -131,6 +132,7 @@ public final class ServerCore {
             loadExecutor,
             catchUpExecutor,
             spool,
+            new LockStorage(spool),
             new CommitLimits(settings.heapBytes()),
             state,
             new ValidationContext(

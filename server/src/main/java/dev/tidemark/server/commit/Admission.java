@@ -3,11 +3,11 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.wire.MessageCodec;
+import dev.tidemark.server.commit.LockStorage.StoredLocks;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.commit.admission.FlowKey;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.Locks;
-import dev.tidemark.server.commit.lock.PackedLocks;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.commit.spool.SpoolException;
 import dev.tidemark.server.commit.validation.CommitCost;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Only an active request holds pooled heap. An encoded one is decoded on another thread each
- * time that it resumes, and its locks stay in the spool as {@link PackedLocks}.
+ * time that it resumes, and its locks stay in the {@link LockStorage}.
  */
 final class Admission implements AdmissionQueue.Listener {
   /** Above this, a request does not share a queue with its client's small ones. */
@@ -38,7 +38,7 @@ final class Admission implements AdmissionQueue.Listener {
     void onRefused(Refused refusal);
   }
 
-  private record Decoding(DecodedRequest decoded, @Nullable SpoolBuffer lockBuffer) {}
+  private record Decoding(DecodedRequest decoded, @Nullable StoredLocks storedLocks) {}
 
   private final CommitContext context;
   private final AdmissionQueue queue;
@@ -53,7 +53,7 @@ final class Admission implements AdmissionQueue.Listener {
   private AdmissionQueue.@Nullable Ticket ticket;
   private @Nullable DecodedRequest decoded;
   private @Nullable Locks locks;
-  private @Nullable SpoolBuffer lockBuffer;
+  private @Nullable StoredLocks storedLocks;
   private boolean decoding;
   private boolean released;
 
@@ -162,8 +162,8 @@ final class Admission implements AdmissionQueue.Listener {
       if (request != null && request.encoded() != null) {
         request.encoded().markWaiting();
       }
-      if (lockBuffer != null) {
-        lockBuffer.markWaiting();
+      if (storedLocks != null && storedLocks.buffer() != null) {
+        storedLocks.buffer().markWaiting();
       }
       return null;
     } catch (SpoolException e) {
@@ -193,9 +193,9 @@ final class Admission implements AdmissionQueue.Listener {
       request.release();
       request = null;
     }
-    if (lockBuffer != null) {
-      lockBuffer.release();
-      lockBuffer = null;
+    if (storedLocks != null) {
+      storedLocks.releaser().run();
+      storedLocks = null;
     }
   }
 
@@ -209,13 +209,13 @@ final class Admission implements AdmissionQueue.Listener {
       return;
     }
     decoding = true;
-    boolean packsLocks = locks == null;
-    long ownerId = flow.clientId();
+    boolean storesLocks = locks == null;
+    FlowKey admittedFlow = flow;
     context
         .loadExecutor()
         .execute(
             () -> {
-              Decoding result = decodeRequest(admitted, packsLocks, ownerId);
+              Decoding result = decodeRequest(admitted, storesLocks, admittedFlow);
               context.scheduler().execute(() -> onDecoded(result));
             });
   }
@@ -231,7 +231,8 @@ final class Admission implements AdmissionQueue.Listener {
   }
 
   /** Runs on another thread. A small request gets here if it arrived before the election. */
-  private Decoding decodeRequest(ReceivedRequest admitted, boolean packsLocks, long ownerId) {
+  private Decoding decodeRequest(
+      ReceivedRequest admitted, boolean storesLocks, FlowKey admittedFlow) {
     SpoolBuffer encoded = admitted.encoded();
     PrimaryRequest message =
         encoded == null
@@ -242,8 +243,8 @@ final class Admission implements AdmissionQueue.Listener {
     try {
       return new Decoding(
           result.withoutLocks(),
-          packsLocks && lockSet != null
-              ? context.spool().storeBytes(ownerId, PackedLocks.encodeLocks(lockSet))
+          storesLocks && lockSet != null
+              ? context.lockStorage().storeLocks(lockSet, admitted.size(), admittedFlow)
               : null);
     } catch (SpoolException e) {
 
@@ -253,9 +254,9 @@ final class Admission implements AdmissionQueue.Listener {
 
   private void onDecoded(Decoding result) {
     decoding = false;
-    if (result.lockBuffer() != null) {
-      lockBuffer = result.lockBuffer();
-      locks = new PackedLocks(lockBuffer.viewBytes());
+    if (result.storedLocks() != null) {
+      storedLocks = result.storedLocks();
+      locks = storedLocks.locks();
     }
     if (released) {
       release();

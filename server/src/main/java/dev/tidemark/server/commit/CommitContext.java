@@ -24,6 +24,7 @@ public record CommitContext(
     Executor loadExecutor,
     Executor catchUpExecutor,
     Spool spool,
+    LockStorage lockStorage,
     CommitLimits limits,
     Supplier<ReplicatedState> state,
     ValidationContext validation,

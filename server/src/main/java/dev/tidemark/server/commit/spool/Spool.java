@@ -67,14 +67,18 @@ public final class Spool {
   }
 
   /** Charges {@code sizeBytes} of heap if that is small and within the owner's share. */
-  public synchronized boolean tryChargeHeap(long ownerId, long sizeBytes) {
-    boolean fits =
-        sizeBytes <= heapCapacityBytes / 16
-            && heapBytes.hasRoom(ownerId, sizeBytes, heapCapacityBytes / 8 * 5);
-    if (fits) {
-      addHeapBytes(ownerId, sizeBytes);
-    }
-    return fits;
+  public boolean tryChargeHeap(long ownerId, long sizeBytes) {
+    return tryChargeHeap(ownerId, sizeBytes, heapCapacityBytes / 2);
+  }
+
+  /** Like {@link #tryChargeHeap}, with room that a backlog of messages does not take. */
+  public boolean tryChargeLocks(long ownerId, long sizeBytes) {
+    return tryChargeHeap(ownerId, sizeBytes, heapCapacityBytes / 16 * 11);
+  }
+
+  /** Returns the largest charge that the heap's part takes. */
+  public long getMaxHeapChargeBytes() {
+    return heapCapacityBytes / 16;
   }
 
   /** Charges the heap of a small message until it is written to a file. */
@@ -214,6 +218,15 @@ public final class Spool {
     unwrittenBytes += sizeBytes;
     peakHeapBytes = Math.max(peakHeapBytes, getHeapBytes());
     return file;
+  }
+
+  private synchronized boolean tryChargeHeap(long ownerId, long sizeBytes, long limitBytes) {
+    boolean fits =
+        sizeBytes <= getMaxHeapChargeBytes() && heapBytes.hasRoom(ownerId, sizeBytes, limitBytes);
+    if (fits) {
+      addHeapBytes(ownerId, sizeBytes);
+    }
+    return fits;
   }
 
   private long getFileCapacityBytes() {

@@ -12,7 +12,7 @@ public final class SpoolException extends Exception {
 
   private final ErrorCode code;
 
-  SpoolException(ErrorCode code, String reason) {
+  public SpoolException(ErrorCode code, String reason) {
     super(reason, null, false, false);
     this.code = code;
   }

@@ -92,7 +92,7 @@ class SpoolTest {
     while (spool.tryChargeHeap(1, 1024)) {
       heapCount++;
     }
-    assertThat(heapCount).isEqualTo(8 * 1024 * 5 / 8 / 2);
+    assertThat(heapCount).isEqualTo(8 * 1024 / 2 / 2);
     assertThat(spool.tryChargeHeap(2, 1024)).isTrue();
 
     for (int count = 0; count < 5; count++) {
