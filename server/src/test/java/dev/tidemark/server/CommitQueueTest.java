@@ -179,6 +179,7 @@ class CommitQueueTest {
   @CsvSource({
     "20, false, 10, true",
     "7, false, 10, false",
+    "200, false, 10, false",
     "20, true, 10, false",
     "20, false, 5000, false"
   })

@@ -35,6 +35,9 @@ final class TransactionRunner {
   /** A smaller transaction reserves its objects after this many conflicts. */
   private static final int CONFLICTS_BEFORE_RESERVATION = 2;
 
+  /** The client's budget alone would let one overloaded kind of transaction retry forever. */
+  private static final int MAX_OVERLOAD_RETRIES = 2;
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -42,6 +45,7 @@ final class TransactionRunner {
   private final long deadlineNanos;
   private int failureCount;
   private int conflictCount;
+  private int shedCount;
 
   /** The delay that an overloaded cluster asked for with the last failure, or 0. */
   private long retryAfterNanos;
@@ -164,7 +168,8 @@ final class TransactionRunner {
         failure instanceof UnavailableException unavailable
             ? unavailable.getRetryAfter().toNanos()
             : 0;
-    if (retryAfterNanos > 0 && !core.tryAcquireOverloadRetry()) {
+    if (retryAfterNanos > 0
+        && (++shedCount > MAX_OVERLOAD_RETRIES || !core.tryAcquireOverloadRetry())) {
       throw failure;
     }
     failureCount++;

@@ -19,6 +19,7 @@ import dev.tidemark.server.commit.lock.ReservationQueue;
 import dev.tidemark.server.commit.validation.ConflictIndex;
 import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.storage.ObjectStore;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -292,7 +293,10 @@ final class Reservations {
     }
   }
 
-  /** A contended object is overloaded long before the servers are (F4). */
+  /**
+   * A contended object is overloaded long before the servers are (F4). A client's only waiting
+   * reservation keeps its position, since clients that wait for each result cannot build a backlog.
+   */
   private void shedOverdueWaiters() {
     List<Reservation> delayed =
         reservations.values().stream()
@@ -307,10 +311,15 @@ final class Reservations {
     if (!LoadShedding.isOverloaded(clientCount)) {
       return;
     }
+    Long2IntOpenHashMap waiterCountsByClient = new Long2IntOpenHashMap();
+    reservations.values().stream()
+        .filter(waiter -> waiter.reply != null)
+        .forEach(waiter -> waiterCountsByClient.addTo(waiter.admission.getFlow().clientId(), 1));
     for (Reservation waiter : delayed) {
       long waitNanos = queue.getServiceWaitNanos(waiter);
-      if (LoadShedding.isOverdue(
-          waitNanos, WORK_PER_LOCK * waiter.admission.getLocks().countLocks())) {
+      if (waiterCountsByClient.get(waiter.admission.getFlow().clientId()) > 1
+          && LoadShedding.isOverdue(
+              waitNanos, WORK_PER_LOCK * waiter.admission.getLocks().countLocks())) {
         context.counters().admission.shedCount.incrementAndGet();
         waiter.onRefused(LoadShedding.createRefusal("contended objects", waitNanos, clientCount));
       }

@@ -78,6 +78,26 @@ class TransactionTest {
   }
 
   @Test
+  void runRetriesAShedCommitTwiceAndOnlyWithinTheClientsBudget() {
+    List<Integer> attemptCounts = new ArrayList<>();
+    for (int call = 0; call < 30; call++) {
+      AtomicInteger attemptCount = new AtomicInteger();
+      assertThatThrownBy(
+              () ->
+                  first.run(
+                      (Transaction _) -> {
+                        attemptCount.incrementAndGet();
+                        throw new UnavailableException("overloaded", Duration.ofNanos(1));
+                      }))
+          .isInstanceOf(UnavailableException.class);
+      attemptCounts.add(attemptCount.get());
+    }
+
+    assertThat(attemptCounts.subList(0, 10)).containsOnly(3);
+    assertThat(attemptCounts.subList(10, 30)).contains(1);
+  }
+
+  @Test
   void findCommitReturnsTheLabelAndTheLargestMetadata() {
     byte[] metadata = new byte[Limits.MAX_METADATA_BYTES];
     new Random(1).nextBytes(metadata);

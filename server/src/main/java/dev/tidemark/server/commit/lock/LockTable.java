@@ -146,6 +146,10 @@ public final class LockTable {
   private final SequencedSet<Request> packedRequests = new LinkedHashSet<>();
   private final PriorityQueue<Request> candidates =
       new PriorityQueue<>(Comparator.comparingLong(request -> request.ticket));
+
+  /** A release checks all waiters of a lock, which would each search its queue for this claim. */
+  private @Nullable Claim lastBlocker;
+
   private long lastTicket;
   private boolean granting;
 
@@ -208,6 +212,9 @@ public final class LockTable {
   private void dequeue(Request request) {
     Invariant.check(request.state != State.RELEASED, "a lock request is released once");
     request.state = State.RELEASED;
+    if (lastBlocker != null && lastBlocker.request.equals(request)) {
+      lastBlocker = null;
+    }
     for (long lockId : request.locks.exclusiveIds()) {
       queues.remove(lockId, request.soleExclusive);
     }
@@ -296,10 +303,17 @@ public final class LockTable {
 
   private @Nullable Request findClaimBlocker(Request request, int claimIndex) {
     Claim own = request.queuedClaims.get(claimIndex);
+    if (lastBlocker != null
+        && lastBlocker.lockId == own.lockId
+        && (own.exclusive || lastBlocker.exclusive)
+        && lastBlocker.request.precedes(request, own.exclusive)) {
+      return lastBlocker.request;
+    }
     for (Claim claim = queues.get(own.lockId);
         claim != null && (own.exclusive || claim.exclusive);
         claim = claim.next) {
       if (claim.request.precedes(request, own.exclusive)) {
+        lastBlocker = claim;
         return claim.request;
       }
     }

@@ -31,6 +31,9 @@ public final class Spool {
   /** The files leave two thirds of the available disk space to the commits themselves. */
   private static final int DISK_SHARE_DIVISOR = 3;
 
+  /** What a single request leaves of a disk that is below its minimum of free space. */
+  private static final long MAX_KEPT_FREE_BYTES = 64 << 20;
+
   private static final String FILE_NAME = "spool" + DurableFiles.TEMPORARY_SUFFIX;
 
   /** Where the files are created. Each has a name there only for a moment. */
@@ -199,7 +202,7 @@ public final class Spool {
     // A vote and its locks may use the margin: whether a commit fits is for the majority to decide.
     boolean hasRoom =
         fileCount.getUsedAmount() < 2
-            ? sizeBytes <= freeBytes - minFreeDiskBytes / 2
+            ? sizeBytes <= freeBytes - Math.min(minFreeDiskBytes / 2, MAX_KEPT_FREE_BYTES)
             : fileCount.hasRoom(ownerId, 1, maxFileCount)
                 && fileBytes.hasRoom(ownerId, sizeBytes, getFileCapacityBytes());
     if (!hasRoom && fileCount.getUsedAmount() == 0) {

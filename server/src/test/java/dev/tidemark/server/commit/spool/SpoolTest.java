@@ -123,6 +123,19 @@ class SpoolTest {
     assertRefused(ErrorCode.OVERLOADED, () -> spool.allocateBuffer(2, 40 * MIB));
   }
 
+  @Test
+  void diskFarBelowItsMinimumStillTakesARequest() throws SpoolException {
+    spool =
+        new Spool(
+            new Spool.Directory(disk, Path.of("/")),
+            MIB,
+            () -> freeBytes,
+            1L << 40,
+            diskTasks::add);
+
+    assertThat(spool.allocateBuffer(1, 256 * MIB).isOnDisk()).isTrue();
+  }
+
   private interface SpoolCall {
     void run() throws SpoolException, IOException;
   }
