@@ -44,3 +44,18 @@ up again before the grant. The table no longer shrinks after each release.
 At 170 ns, 1.2 million keys take a fifth of a core. What remains is four hash table operations for each key: lock,
 compare, record, unlock. Merging the lock table with the newest generation would halve them; it was not tried, because
 apply is ten times as expensive.
+
+## Votes that have queued for seconds
+
+A job with 96 threads has 96 votes waiting, so each snapshot is older than nearly all generations, and each key was looked up
+in 32 hash tables that are not in the CPU's cache. Beside the `map` job of [`bench batch`](flow-control-measurements.md) that was 68% of
+the commit thread's samples. Each generation now has a Bloom filter with one hash function and about 16 bits a key.
+
+| CPU time in µs to compare and record one vote; three alternated runs, busy host | Before | After |
+|---|---|---|
+| 20,000 keys, 96 commits old | 42,300, 43,400, 42,700 | 5,100, 4,400, 5,000 |
+| 250 keys, 3 commits old | 12.9, 10.0, 10.7 | 9.8, 9.5, 8.7 |
+| 6 keys, 3 commits old | 0.19, 0.20, 0.26 | 0.29, 0.23, 0.22 |
+
+Two other designs were only estimated. One table of the last TID for each hash adds a cache miss to every recorded key.
+Scanning the recorded key IDs against a filter of the vote needs 8 more bytes a key, and a second code path.

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps many small generations, and drops the oldest whole. A vote searches only those that
  * end after its snapshot. That is nearly always just the newest, which stays in the CPU's cache
- * however far back the memory reaches.
+ * however far back the memory reaches. A vote that has queued for seconds searches them all, so
+ * each has a Bloom filter that spares most of those cache misses (journal/key-validation.md).
  *
  * <p>A {@link Pin} keeps the floor down for a long transaction, up to a larger bound. Generations
  * then grow with the memory, so that their number stays small.
@@ -29,6 +30,9 @@ public final class RecentKeys {
   private static final int KEY_BYTES = 36;
 
   private static final int WRITE_BYTES = 128;
+
+  /** A generation's filter takes a 32nd to a 16th of its bytes, or about 16 bits for each key. */
+  private static final int BYTES_PER_FILTER_WORD = 16 * Long.BYTES;
 
   /** Keeps the writes after {@code tid}. Equal only to itself. */
   public static final class Pin {
@@ -54,11 +58,32 @@ public final class RecentKeys {
     final Long2LongOpenHashMap keyTids;
 
     final Long2ObjectOpenHashMap<MapHistory> maps = new Long2ObjectOpenHashMap<>();
+
+    /** Has one bit set for each key ID, which is a hash already. Its length is a power of two. */
+    private final long[] filter;
+
     long lastTid;
     long sizeBytes;
 
-    Generation(int expectedKeyCount) {
+    Generation(int expectedKeyCount, long expectedBytes) {
       keyTids = new Long2LongOpenHashMap(expectedKeyCount);
+      filter =
+          new long
+              [Integer.highestOneBit(
+                  Math.clamp(expectedBytes / BYTES_PER_FILTER_WORD, 1, Integer.MAX_VALUE))];
+      sizeBytes = (long) Long.BYTES * filter.length;
+    }
+
+    void addToFilter(long keyId) {
+      filter[getFilterIndex(keyId)] |= 1L << keyId;
+    }
+
+    boolean mayContainKey(long keyId) {
+      return (filter[getFilterIndex(keyId)] & (1L << keyId)) != 0;
+    }
+
+    private int getFilterIndex(long keyId) {
+      return (int) (keyId >>> 6) & (filter.length - 1);
     }
   }
 
@@ -68,13 +93,14 @@ public final class RecentKeys {
   /** In ascending TID order. */
   private final SequencedSet<Pin> pins = new LinkedHashSet<>();
 
-  private final Deque<Generation> generations = new ArrayDeque<>(List.of(new Generation(0)));
+  private final Deque<Generation> generations = new ArrayDeque<>();
   private long sizeBytes;
   private long floorTid;
 
   RecentKeys(long capacityBytes, long pinnedCapacityBytes) {
     this.capacityBytes = capacityBytes;
     this.pinnedCapacityBytes = pinnedCapacityBytes;
+    addGeneration(new Generation(0, capacityBytes / GENERATION_COUNT));
   }
 
   /** Keeps the writes after {@code tid}, which does not descend from call to call. */
@@ -117,8 +143,10 @@ public final class RecentKeys {
     }
     MapHistory history = prepareHistory(tid, map.rootOid(), writeBytes);
     history.writes.add(new RecordedWrite(tid, operations));
-    Long2LongOpenHashMap keyTids = generations.getFirst().keyTids;
+    Generation newest = generations.getFirst();
+    Long2LongOpenHashMap keyTids = newest.keyTids;
     for (int index = 0; index < map.keyIds().length; index++) {
+      newest.addToFilter(map.keyIds()[index]);
       if (map.isAddition(index)) {
         keyTids.put(~map.keyIds()[index], tid);
         history.lastAdditionTid = tid;
@@ -166,6 +194,9 @@ public final class RecentKeys {
       Generation generation, MapHistory history, MapFootprint map, long snapshotTid) {
     long tid = 0;
     for (int index = 0; index < map.keyIds().length; index++) {
+      if (!generation.mayContainKey(map.keyIds()[index])) {
+        continue;
+      }
       tid = Math.max(tid, generation.keyTids.get(map.keyIds()[index]));
       if (history.lastAdditionTid > snapshotTid && !map.isAddition(index)) {
         tid = Math.max(tid, generation.keyTids.get(~map.keyIds()[index]));
@@ -194,15 +225,24 @@ public final class RecentKeys {
     return !pins.isEmpty() && tid > pins.getFirst().tid ? pinnedCapacityBytes : capacityBytes;
   }
 
+  private void addGeneration(Generation generation) {
+    generations.addFirst(generation);
+    sizeBytes += generation.sizeBytes;
+  }
+
   /** Makes room, and returns the map's history in the newest generation. */
   private MapHistory prepareHistory(long tid, long rootOid, long addedBytes) {
     Generation newest = generations.getFirst();
-    if (newest.sizeBytes + addedBytes > Math.max(capacityBytes, sizeBytes) / GENERATION_COUNT) {
+    long generationBytes = Math.max(capacityBytes, sizeBytes) / GENERATION_COUNT;
+    if (newest.sizeBytes + addedBytes > generationBytes) {
       long lastTid = newest.lastTid;
       long maxKeyCount = capacityBytes / GENERATION_COUNT / KEY_BYTES;
-      newest = new Generation((int) Math.min(newest.keyTids.size(), maxKeyCount));
+      newest =
+          new Generation(
+              (int) Math.min(newest.keyTids.size(), maxKeyCount),
+              Math.max(generationBytes, addedBytes));
       newest.lastTid = lastTid;
-      generations.addFirst(newest);
+      addGeneration(newest);
     }
     newest.lastTid = Math.max(newest.lastTid, tid);
     newest.sizeBytes += addedBytes;
