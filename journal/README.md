@@ -20,7 +20,9 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 ## Commits
 
 - [The commit pipeline](commit-pipeline.md)
-- [Admitting commits by memory](commit-memory.md)
+- [Admitting commits by apply time, fairly](commit-admission.md)
+- [The spool and one pool of heap for commits](commit-spool.md)
+- [Admitting commits by memory](commit-memory.md) (superseded by the spool)
 - [Validating keys](key-validation.md)
 - [Reservations](reservations.md)
 - [Vote renewal](vote-renewal.md)

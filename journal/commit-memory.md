@@ -1,5 +1,7 @@
 # Admitting commits by memory
 
+Superseded by [the spool](commit-spool.md).
+
 ## Problem
 
 A server refused a large vote only after it had received and checksummed all of it, and the client then uploaded it

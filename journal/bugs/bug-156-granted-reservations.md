@@ -1,5 +1,7 @@
 # Bug 156: Granted reservations exhausted the primary's heap
 
+**Closed in 0.4.** Reservations now keep their locks in [the spool](../commit-spool.md), whose files hold what the heap cannot. None expires at its grant or locks more than it names. Test: `ReservationMemoryTest.reservationsBeyondTheHeapAreAllHeld`. The rest of this entry describes 0.3.
+
 - **Found by** an independent model-written test of large commits.
 - **Symptom.** With `-Xmx256m`, 50 jobs each put 130,000 keys into a map of their own, conflicted once, and took 15 s for the next attempt. The primary exited with `OutOfMemoryError` after 11 s, and two of three servers after 14 s. Version 0.2 fails too.
 - **Cause.** `RequestAdmission` counts a `Reserve` only until it is answered. After the grant, its request and locks stayed for up to 20 s outside every budget.

@@ -1,4 +1,7 @@
-# Bug 172: buffers outside the budgets can overcommit a small heap (narrowed)
+# Bug 172: buffers outside the budgets can overcommit a small heap
+
+**Closed in 0.4.** Large replies are [read in parts](../streams.md), and every vote is in [the spool or the pool](../commit-spool.md) from its first byte, on
+standbys too. The shares add up to 88%. Tests: `LargeLoadTest`, `ConcurrentLargeCommitsTest`, and the peak checks of `ScriptedServer.checkCommitMemory`. The rest of this entry describes 0.3.
 
 - **Found by** a model's review of fixed sizes for [bug 171](bug-171-slow-standby-exhausts-heap.md). It is computed; no run has shown it.
 - **Cause.** The budgets add up to 99% of a heap of up to 3 GiB. Beside them, `SuccessorTable` took up to 32 MiB, `ChangeTail` 17.6 MiB and the

@@ -1,5 +1,7 @@
 # Bug 220: an unrelated upload ends the reservation of a delayed vote
 
+**Closed in 0.4.** Upload permits no longer exist: a waiting vote lies in [the spool](../commit-spool.md) and holds nothing that another upload needs. Test: `ReservationMemoryTest.reservedVoteKeepsItsLocksBehindAReservationWhileAnUnrelatedLargeVoteIsSaved`. The rest of this entry describes 0.3.
+
 - **Found by** an independent model-written test of reservations. It is a regression from [bug 194](bug-194-reserved-votes-deadlock-on-permit.md).
 - **Symptom.** With `-Xmx1g`, the vote of a reserved batch of 17 MiB waited 3 s for a small two-phase commit, while an unrelated reserved job of
   17 MiB committed. An editor then passed the batch. With attempts of 14.5 s, its `run` threw `ConflictException`. No data was lost.

@@ -1,4 +1,6 @@
-# Bug 221: two reserved votes deadlock in `RequestAdmission` (open)
+# Bug 221: two reserved votes deadlock in `RequestAdmission`
+
+**Closed in 0.4.** Size classes and their formulas no longer exist: a waiting vote lies in [the spool](../commit-spool.md) and holds no pooled heap. Test: `ReservationMemoryTest.reservedVoteIsAdmittedBesideAWaitingVoteOfManyMaps`. The rest of this entry describes 0.3.
 
 - **Found by** an independent model-written test of the fix of [bug 194](bug-194-reserved-votes-deadlock-on-permit.md).
 - **Symptom.** With `-Xmx256m`, jobs of 5.5 MB and 9 MB wrote the same objects, and one key in each of 16,000 maps. The first was paused for 1 s, so
