@@ -64,12 +64,16 @@ One run each:
 | 9,900 idle sessions without TLS, `-Xmx256m` | | 4.5 KB each, outside the pool |
 | 2,000 of them request 30 MiB and stop reading; another client's load of it | | 0.87 s, with 20 MB more of live heap |
 
-That proxy never fills the client's socket, so it does not show bug 225. A large commit now gets at most half of the link beside small ones.
+400 clients with summaries of up to 40 MB returned to three servers in 21 and 25 s, and in 21 and 25 s with 0.3. In one more run, beside another
+cluster on the same CPUs, only 229 had returned after 41 s. Over links of 100 KB/s, 11 of 150 served after a minute, and 16 with 0.3.
+
+The proxy of the second row never fills the client's socket, so it does not show bug 225. A large commit now gets at most half of the link beside small ones.
 
 ## The simulation
 
 It runs `SocketConnection` over simulated sockets, with frames of 64 bytes to 64 KiB. Its check of progress alone would miss most deadlocks, since a
-client reconnects after a second. So it reports a connection that has something to send while both processes are idle. Planted defects, in 60 seeds each:
+client reconnects after a second. So it reports a connection that has something to send while both processes are idle. Seeds 10,000 to 29,999 had no violation, with the spool.
+Planted defects, in 60 seeds each:
 
 | Defect | Seeds that report it | As |
 |---|---|---|
