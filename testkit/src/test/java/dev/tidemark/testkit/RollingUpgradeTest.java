@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.server.state.FormatLevels;
+import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The next release is this one with a higher maximum format level. */
+@StartsProcesses
 class RollingUpgradeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int OLD_LEVEL = FormatLevels.MAX;
