@@ -23,7 +23,7 @@ public final class ImportGuard {
   private static final Refused RESERVED =
       new Refused(
           ErrorCode.INVALID_REQUEST,
-          "OID %s was never allocated; it is reserved for 'tidemark import' of release 0.3 or later"
+          "OID %s was never allocated; it is reserved for 'tidemark import'"
               .formatted(ImportMarker.OID));
 
   private ImportGuard() {}
