@@ -12,7 +12,7 @@ clock and its own threads.
 
 At first, storage was half of the CPU time. Each checkpoint zeroed 2.5 MiB that it rarely used, each open allocated 16,384 objects, and
 `MemoryDisk` summed all files at each write. The first two are now allocated on demand, also in production. With a node cache so small that apply
-reads the store (`ApplyBenchmark DIRECTORY 10000 4 20`), a key took 29.2 and 30.7 µs, against 30.6 and 31.6 µs before.
+reads the store (`ApplyBenchmark DIRECTORY 10000 4 20`), a key took 29.2, 30.7 and 32.8 µs, against 30.6, 31.6 and 31.5 µs before.
 
 - **A killed process may have a preempted task,** which must not touch the files of its successor. So a crash forks the disk, with its unsynced
   sectors, and the dead process keeps the original.
