@@ -88,7 +88,7 @@ class ClassInitializationTest {
       try (Stream<Path> files = Files.walk(root)) {
         return files
             .map(file -> root.relativize(file).toString().replace('/', '.'))
-            .filter(name -> name.endsWith(".class"))
+            .filter(name -> name.endsWith(".class") && !name.equals("module-info.class"))
             .map(name -> name.substring(0, name.lastIndexOf('.')))
             .toList();
       }
