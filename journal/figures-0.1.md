@@ -170,7 +170,7 @@ three trials on each of four machines.
 | Miss | 47 to 79 µs | 84 to 365 µs | 0.55 to 0.80 |
 | Miss with `-Dtidemark.pollMicros=0` | 181 to 513 µs | 285 to 3,854 µs | 2.0 to 3.0 |
 
-A miss beats the bare round trip because event loops [poll](../docs/client.md#polling) for 100 µs after each
+A miss beats the bare round trip because event loops poll for 100 µs after each
 event. They do not poll on fewer than 8 cores, or while a busy thread competes for their CPU. The last row
 is three more runs, of which two had 4 and 6% of CPU steal time; the other rows had at most 3%.
 
@@ -204,7 +204,7 @@ time, except for one with 16%. The floor is two bare round trips and one fsync, 
 | The same with `-Dtidemark.pollMicros=600` | 0.61 (0.54 to 1.5) | | 2.2 (1.3 to 4.7) | |
 
 The property goes in `JAVA_TOOL_OPTIONS`, for clients and servers. It makes every network thread
-[poll](../docs/client.md#polling) for that long, which costs CPU time. They yield to other threads meanwhile,
+poll for that long, which costs CPU time. They yield to other threads meanwhile,
 unless `tidemark.reservedCpus` is `true`; these runs do not set it.
 
 ## Server start

@@ -10,4 +10,4 @@ silent link, a new transaction read a value that had been overwritten 6 s before
 that, the lease's remainder, at most 2.7 s by default, bounds how long the client answers after the pause. A shorter lease only narrows that
 window. Reading the socket before each `begin()` finds nothing behind a silent link.
 
-**Test.** `LeaseTest.pauseOfAllClocksDoesNotExtendTheLease`, an expected failure.
+**Test.** `LeaseTest.pauseOfAllClocksLeavesOnlyTheDefaultSnapshotStale`. Since 0.4 this is a limit of the failure model.

@@ -14,4 +14,4 @@ there is to turn objects into ghosts.
 the loss above, since a load can occur between those statements. Refusing in `__getattribute__` would need a change of every
 application class, or of `persistent`.
 
-**Test.** `test_known_issues.py`: `test_object_in_memory_is_not_read_while_disconnected`, an expected failure.
+**Test.** `test_failure_model.py`. Since 0.4 this is a limit of the failure model.

@@ -7,7 +7,6 @@ import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Verdict;
-import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -187,16 +186,18 @@ class LeaseTest extends ScriptedSession {
     assertThat(open.commit()).isNotDone();
   }
 
+  /** A limit of the failure model. */
   @Test
-  @ExpectedFailure(bug = 60, message = "snapshot after a pause of all clocks")
-  void pauseOfAllClocksDoesNotExtendTheLease() {
+  void pauseOfAllClocksLeavesOnlyTheDefaultSnapshotStale() {
     // A pause of any length leaves the scheduler's clocks as they are. The commit at TID 20
-    // was saved more than one lease before its end, and arrives only after the call.
+    // was saved more than one lease before its end, and arrives only after the calls.
     CompletableFuture<SnapshotPoint> begin = core.chooseSnapshot();
+    CompletableFuture<SnapshotPoint> beginLatest = core.chooseLatestSnapshot();
     invalidate(20, X);
     server.answerLastPing();
 
-    assertThat(getResult(begin).tid()).as("snapshot after a pause of all clocks").isEqualTo(20);
+    assertThat(getResult(begin).tid()).isEqualTo(START_TID);
+    assertThat(getResult(beginLatest).tid()).isEqualTo(20);
   }
 
   @Test
