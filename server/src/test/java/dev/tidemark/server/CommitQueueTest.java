@@ -214,6 +214,50 @@ class CommitQueueTest {
         .isEqualTo(expectsShedding ? ErrorCode.QUEUE_TIMEOUT : null);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 20, true", "7, 20, false", "20, 5000, false"})
+  void votesThatWaitForALockThatChangesHandsAreShed(
+      int clientCount, int holdMillis, boolean expectsShedding) {
+    long[] noOids = {};
+    List<Request> holders = new ArrayList<>();
+    for (int count = 0; count < 60; count++) {
+      holders.add(new Request(job, job.createVote(false, 0, noOids, createObject(1, 1))));
+    }
+    List<Request> waiters =
+        Stream.generate(server::connect)
+            .limit(clientCount - 1L)
+            .map(client -> new Request(client, client.createCommit(createObject(1, 1))))
+            .toList();
+    for (int millis = 20; millis <= 800; millis += 20) {
+      server.scheduler.runFor(Duration.ofMillis(20));
+      if (millis % holdMillis == 0) {
+        job.call(new Abort(holders.removeFirst().vote().commitId()));
+      }
+    }
+
+    assertThat(waiters.stream().anyMatch(waiter -> waiter.hasRefusal(ErrorCode.QUEUE_TIMEOUT)))
+        .isEqualTo(expectsShedding);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1000, false", "50, 40, true"})
+  void smallVotesOfManyClientsAreShedInsteadOfFillingFiles(
+      int clientCount, int voteCount, boolean expectsShedding) {
+    editor.call(new Message.Reserve(7, new long[] {1}));
+    List<Request> waiters = new ArrayList<>();
+    for (ScriptedServer.Client client :
+        Stream.generate(server::connect).limit(clientCount).toList()) {
+      for (int count = 0; count < voteCount; count++) {
+        waiters.add(new Request(client, client.createCommit(createObject(1, 1))));
+      }
+    }
+
+    assertThat(waiters.stream().anyMatch(waiter -> waiter.hasRefusal(ErrorCode.QUEUE_TIMEOUT)))
+        .isEqualTo(expectsShedding);
+    editor.call(Message.Reserve.createRelease(7));
+    assertThat(waiters).allMatch(waiter -> waiter.getReply() != null);
+  }
+
   /** The log stops, and a client submits commits of about 15 ms each. */
   private List<Request> submitJob() {
     server.setCommitting(false);

@@ -76,6 +76,11 @@ final class Admission implements AdmissionQueue.Listener {
     this.flow = new FlowKey(clientId, batch, heapBytes > MAX_SMALL_HEAP_BYTES, false);
   }
 
+  /** Returns the estimate of its work that needs no decoding. */
+  long getWork() {
+    return work;
+  }
+
   FlowKey getFlow() {
     return flow;
   }

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.MalformedFrameException;
 import dev.tidemark.protocol.wire.MessageCodec;
+import dev.tidemark.server.commit.admission.LoadShedding;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.commit.spool.SpoolException;
@@ -64,6 +65,13 @@ final class RequestReceiver {
     ReceivedRequest request = tryKeepDecoded(message, size, ownerId, decodes);
     if (request != null) {
       listener.onReceived(request);
+      return;
+    }
+    // A file costs far more than a small commit, so files for all would prolong the overload.
+    int clientCount = isSheddable(message) ? spool.countCongestedOwners() : 0;
+    if (LoadShedding.isOverloaded(clientCount)) {
+      context.counters().admission.shedCount.incrementAndGet();
+      listener.onRefused(LoadShedding.createRefusal("the server's spool", clientCount));
     } else {
       spoolMessage(MessageCodec.encode(message), ownerId, listener);
     }
@@ -77,6 +85,12 @@ final class RequestReceiver {
       refuseRequest(e, listener);
       return TransferSink.DISCARD;
     }
+  }
+
+  private static boolean isSheddable(PrimaryRequest message) {
+    return message instanceof Vote vote
+        ? !vote.batch() && vote.reservationId() == 0
+        : !((Reserve) message).batch();
   }
 
   private @Nullable ReceivedRequest tryKeepDecoded(

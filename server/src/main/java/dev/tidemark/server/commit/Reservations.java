@@ -321,7 +321,7 @@ final class Reservations {
           && LoadShedding.isOverdue(
               waitNanos, WORK_PER_LOCK * waiter.admission.getLocks().countLocks())) {
         context.counters().admission.shedCount.incrementAndGet();
-        waiter.onRefused(LoadShedding.createRefusal("contended objects", waitNanos, clientCount));
+        waiter.onRefused(LoadShedding.createRefusal("contended objects", clientCount));
       }
     }
   }

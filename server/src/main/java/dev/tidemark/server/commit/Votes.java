@@ -13,6 +13,8 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
+import dev.tidemark.server.commit.admission.LoadShedding;
+import dev.tidemark.server.commit.admission.ServiceClock;
 import dev.tidemark.server.commit.lock.LockTable;
 import dev.tidemark.server.commit.validation.CommitCost;
 import dev.tidemark.server.commit.validation.ConflictIndex;
@@ -20,6 +22,7 @@ import dev.tidemark.server.commit.validation.DecodedRequest;
 import dev.tidemark.server.commit.validation.Footprint;
 import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.server.state.Command;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,11 @@ final class Votes {
   private final Reservations reservations;
   private final VoteResources resources;
   private final long waitTimeoutNanos;
+  private final Refused expiryRefusal;
+
+  /** For each client, how many of its votes have long waited for locks that change hands. */
+  private final Long2IntOpenHashMap delayedVoteCounts = new Long2IntOpenHashMap();
+
   private long voteCount;
 
   Votes(
@@ -69,6 +77,13 @@ final class Votes {
     this.reservations = reservations;
     this.resources = resources;
     this.lockTable = conflictIndex.getLockTable();
+    this.expiryRefusal =
+        new Refused(
+            ErrorCode.VOTE_EXPIRED,
+            "The vote was not renewed for %s ms, was older than %s s, or its primary was replaced"
+                .formatted(
+                    context.settings().voteTimeout().toMillis(),
+                    Limits.MAX_VOTE_DURATION.toSeconds()));
     this.handovers = new MapHandovers(context, conflictIndex, this::voteForHandover);
     this.waitTimeoutNanos =
         Math.max(
@@ -104,15 +119,13 @@ final class Votes {
       commit.lastRenewalNanos = context.scheduler().getNanos();
     }
     reply.accept(
-        commit != null && commit.stage == Stage.GRANTED
-            ? commit.restartTimeout()
-            : createExpiryRefusal());
+        commit != null && commit.stage == Stage.GRANTED ? commit.restartTimeout() : expiryRefusal);
   }
 
   void finish(CommitId commitId, long clientMicros, Consumer<PrimaryReply> reply) {
     PendingCommit commit = commits.get(commitId);
     if (commit == null) {
-      reply.accept(createExpiryRefusal());
+      reply.accept(expiryRefusal);
     } else if (commit.stage == Stage.GRANTED) {
       commit.acceptFinish(clientMicros, reply);
     } else {
@@ -178,6 +191,12 @@ final class Votes {
     LockTable.@Nullable Request lockRequest;
     RecentKeys.@Nullable Pin keyPin;
     boolean hasReservation;
+
+    /** Runs while others get the locks for which it waits. Null until it is blocked. */
+    @Nullable ServiceClock lockClock;
+
+    long blockerTicket;
+    boolean delayed;
 
     /** Set by the validation. */
     @Nullable CommitCost cost;
@@ -263,9 +282,41 @@ final class Votes {
           footprint == null ? null : conflictIndex.findEarlyRejection(footprint);
       if (rejection != null) {
         reject(rejection);
+      } else if (isOverdueForLocks()) {
+        context.counters().admission.shedCount.incrementAndGet();
+        end(LoadShedding.createRefusal("contended objects", delayedVoteCounts.size()));
       } else {
         suspendUnlessRefused();
       }
+    }
+
+    /** Waiting for one long transaction is no overload, but being passed again and again is. */
+    private boolean isOverdueForLocks() {
+      long nowNanos = context.scheduler().getNanos();
+      long ticket = Objects.requireNonNull(lockRequest).getBlockerTicket();
+      if (lockClock == null) {
+        lockClock = new ServiceClock(nowNanos);
+      } else if (ticket != blockerTicket) {
+        lockClock.recordService(nowNanos);
+      }
+      blockerTicket = ticket;
+      long waitNanos = lockClock.getElapsedNanos();
+      setDelayed(
+          !hasReservation
+              && admission.getFlow().isSheddable()
+              && LoadShedding.isDelayed(waitNanos));
+      return delayed
+          && LoadShedding.isOverloaded(delayedVoteCounts.size())
+          && LoadShedding.isOverdue(waitNanos, admission.getWork());
+    }
+
+    private void setDelayed(boolean isDelayed) {
+      long clientId = header.commitId().clientId();
+      int addedCount = isDelayed ? 1 : -1;
+      if (isDelayed != delayed && delayedVoteCounts.addTo(clientId, addedCount) + addedCount == 0) {
+        delayedVoteCounts.remove(clientId);
+      }
+      delayed = isDelayed;
     }
 
     /** A vote with a reservation is not refused, since it would lose its locks. */
@@ -280,6 +331,7 @@ final class Votes {
     }
 
     private void onGranted() {
+      setDelayed(false);
       stage = Stage.LOCKED;
       if (admission.isActive()) {
         validate();
@@ -475,6 +527,7 @@ final class Votes {
     /** The locks leave the table before their bytes are freed. */
     void release() {
       stage = Stage.ENDED;
+      setDelayed(false);
       commits.remove(header.commitId());
       charge.release();
       conflictIndex.getRecentKeys().unpin(keyPin);
@@ -521,13 +574,5 @@ final class Votes {
     } else {
       commit.release();
     }
-  }
-
-  private Refused createExpiryRefusal() {
-    return new Refused(
-        ErrorCode.VOTE_EXPIRED,
-        "The vote was not renewed for %s ms, was older than %s s, or its primary was replaced"
-            .formatted(
-                context.settings().voteTimeout().toMillis(), Limits.MAX_VOTE_DURATION.toSeconds()));
   }
 }

@@ -211,8 +211,7 @@ final class FairQueue<T, S> {
       }
       dropItem(flow, item);
       statistics.shedCount.incrementAndGet();
-      onShed.accept(
-          item.value(), LoadShedding.createRefusal("the primary", waitNanos, delayedFlowCount));
+      onShed.accept(item.value(), LoadShedding.createRefusal("the primary", delayedFlowCount));
     }
   }
 

@@ -38,12 +38,15 @@ public final class LoadShedding {
     return serviceWaitNanos > Math.max(MAX_WAIT_NANOS, WAIT_NANOS_PER_WORK * work);
   }
 
-  /** {@code resource} names what the request has waited for. */
-  public static Refused createRefusal(String resource, long serviceWaitNanos, long clientCount) {
+  /** {@code resource} names what the clients are waiting for. */
+  public static Refused createRefusal(String resource, long clientCount) {
     return new Refused(
         ErrorCode.QUEUE_TIMEOUT,
-        "The cluster is overloaded: the request waited over %s ms for %s, as %s clients do. Nothing was saved"
-            .formatted(TimeUnit.NANOSECONDS.toMillis(serviceWaitNanos), resource, clientCount),
+        "The cluster is overloaded: "
+            + clientCount
+            + " clients have a backlog for "
+            + resource
+            + ". Nothing was saved",
         RETRY_AFTER_MILLIS);
   }
 }

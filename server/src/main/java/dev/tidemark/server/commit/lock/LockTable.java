@@ -61,6 +61,9 @@ public final class LockTable {
 
     private long ticket;
 
+    /** The ticket of the request that blocked it at its last check. */
+    private long blockerTicket;
+
     /** Whether this is a reservation, or the vote that consumes one. */
     private boolean reserving;
 
@@ -83,6 +86,11 @@ public final class LockTable {
       this.onBlocked = onBlocked;
     }
 
+    /** Returns a number that changes when a blocked request starts to wait for another one. */
+    public long getBlockerTicket() {
+      return blockerTicket;
+    }
+
     List<MapFootprint> getMaps() {
       return locks.maps();
     }
@@ -101,6 +109,7 @@ public final class LockTable {
       }
       rangeBlocker = blocker;
       if (blocker != null) {
+        blockerTicket = blocker.ticket;
         blocker.rangeWaiters.add(this);
       }
     }
@@ -293,7 +302,9 @@ public final class LockTable {
     int count = request.queuedClaims.size();
     for (int step = 0; step < count; step++) {
       int index = (request.blockedIndex + step) % count;
-      if (findClaimBlocker(request, index) != null) {
+      Request blocker = findClaimBlocker(request, index);
+      if (blocker != null) {
+        request.blockerTicket = blocker.ticket;
         request.blockedIndex = index;
         return false;
       }

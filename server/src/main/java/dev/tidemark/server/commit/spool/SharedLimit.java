@@ -22,6 +22,10 @@ final class SharedLimit {
     }
   }
 
+  int getOwnerCount() {
+    return amountsByOwner.size();
+  }
+
   long getUsedAmount() {
     return usedAmount;
   }

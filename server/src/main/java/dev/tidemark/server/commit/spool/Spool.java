@@ -25,6 +25,8 @@ public final class Spool {
   /** Each file has a mapping, of which Linux allows a process 65,530. */
   private static final int MAX_FILE_COUNT = 4096;
 
+  private static final int MIN_CONGESTED_FILE_COUNT = 64;
+
   /** What a request in a file retains in the heap. */
   private static final int HEAP_BYTES_PER_FILE = 4096;
 
@@ -77,6 +79,14 @@ public final class Spool {
   /** Like {@link #tryChargeHeap}, with room that a backlog of messages does not take. */
   public boolean tryChargeLocks(long ownerId, long sizeBytes) {
     return tryChargeHeap(ownerId, sizeBytes, heapCapacityBytes / 16 * 11);
+  }
+
+  /** Returns how many owners share the heap's part if it is full and overflows, or else 0. */
+  public synchronized int countCongestedOwners() {
+    boolean isCongested =
+        heapBytes.getUsedAmount() >= heapCapacityBytes / 16 * 7
+            && fileCount.getUsedAmount() >= MIN_CONGESTED_FILE_COUNT;
+    return isCongested ? heapBytes.getOwnerCount() : 0;
   }
 
   /** Returns the largest charge that the heap's part takes. */
