@@ -53,9 +53,16 @@ The first three were found by tests in virtual time (`ProposalQueueTest`, `Commi
 - **A retry budget of a tenth of the commits suffices.** Re-indexes are a hundredth of them, so every shed one was retried for 30 s, and their p99 was 6 to 11 s on 32 cores.
 - **Apply time is the only time.** Beside jobs that rewrite or upload objects, apply was 10 to 20% busy, and the disk saturated at 700 MB/s. The median edit took 29 ms on 32 cores.
 
+- **Votes that wait for locks need no shedding, since the holder's commit rejects them.** That holds only for decoded votes. At 9x on 32 cores the waiters filled the spool's heap, so all new
+  votes were encoded, and each had to be granted and decoded again just to conflict. Draining 12 s of load took 32 s, against 2 s at 6x. Such votes are now shed, and a congested spool refuses
+  small requests instead of giving them files. The mechanism was read from profiles and the code.
+
 ## Limits
 
 - Apply is serial, so an edit waits for one commit of a job: at 20,000 keys, 32 ms on 32 quiet cores and about 150 ms on four busy ones. No admission rule changes that; parallel or sliced apply would.
+- Spacing jobs does not end the saturation of a disk that three servers share: their stores write in the background. It lowered the edit p50 and p99 beside `rewrite` from 29 and 266 ms
+  to 16 and 100, and beside `upload` from 29 and 90 to 23 and 84 (32 cores, one run each, with other changes in between).
+- A job's commit holds its locks while it waits for its turn in the second queue, so an edit of the same object waits for it.
 - One speed stands for all kinds of work. Warm edits beside a cold job are overestimated, which costs them nothing while they are light.
 - Fewer than 8 overloading clients are not shed. Each has at most 128 requests at the primary, and the rest wait in the client until `unavailableTimeout`.
 - A member that is up to three times slower than the majority lowers the peak commit rate to its own.
@@ -80,6 +87,19 @@ Re-indexing of 100,000 cold articles through the primary, with 45 MiB of page ca
 | `map` | 1,850; 20,103 | 26; 328 |
 | `rewrite` | 224; 1,166 | 29; 266 |
 | `upload` | 26; 1,041 | 29; 90 |
+
+The ordinary commit, in µs of CPU time of all three servers, in three alternated runs. "Now" includes the release's other changes, such as the new transport:
+
+| Commit | 0.3 | Now |
+|---|---|---|
+| Two small objects, 64 threads | 100, 88, 94 | 117, 88, 106 |
+| The same, one thread | 629, 641, 929 | 709, 521, 969 |
+| The same with 100 keys, 16 threads | 970, 951, 993 | 1,079, 1,090, 988 |
+| 48 objects of 1.5 KB, which are uploaded | 2,605, 2,518, 2,505 | 2,118, 2,623, 2,615 |
+| 300 such objects, after a warm-up of only 600 commits | 7,544, 6,789, 6,756 | 7,944, 8,411, 9,044 |
+
+So the medians are 4 to 13% higher, and 24% in the last row, on a machine whose load moved single runs by more than that. In a profile, the queues, the window and the spool had about 7% of the
+Java samples for small objects, half of that in `FairQueue`, and under 2% with keys. Two earlier runs of the first row, before the new transport, gave 132 and 95 against 118 and 86.
 
 [Performance](../docs/performance.md) has the current figures.
 

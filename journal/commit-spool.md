@@ -52,6 +52,8 @@ The largest commits that three servers with `-Xmx256m` and G1 admit and save, fo
 | New counters | 209,000 | 210,616 |
 | New keys of 12 bytes | About 670,000 | 1,100,000 were not refused |
 
+With `-Xmx2g` they saved 256 MiB in a million objects, in 8.4 s.
+
 For 25 s, six clients then repeated one of these each, some in two phases, beside three jobs that reserved 400,000 keys, four readers of an object of 30 MiB and an editor (one run, all
 on four cores of a busy machine). No server exited, and a full collection left at most 81 MiB. Each client saved at least one commit, and the longest edit took 0.84 s. The primary changed during the run, which
 failed one two-phase commit as not saved; the cause was not examined. `ConcurrentLargeCommitsTest` is a smaller form of this load.
