@@ -51,6 +51,7 @@ The first three were found by tests in virtual time (`ProposalQueueTest`, `Commi
 - **Overload queues at the servers.** In `vandel` the hot objects saturate first. Their reservations took all 128 of a client's slots, nothing was shed, and goodput fell to 74% of the peak,
   with 27 s to drain. Reservations now have slots of their own and are shed, and a second run at a somewhat lower load kept 97% (one run each, on four cores that the generator saturated).
 - **A retry budget of a tenth of the commits suffices.** Re-indexes are a hundredth of them, so every shed one was retried for 30 s, and their p99 was 6 to 11 s on 32 cores.
+- **A wrong estimate is corrected by the next report.** That held for the backlog, but not for pauses: [bug 280](bugs/bug-280-stall-stops-batch-commits.md).
 - **Apply time is the only time.** Beside jobs that rewrite or upload objects, apply was 10 to 20% busy, and the disk saturated at 700 MB/s. The median edit took 29 ms on 32 cores.
 
 - **Votes that wait for locks need no shedding, since the holder's commit rejects them.** That holds only for decoded votes. At 9x on 32 cores the waiters filled the spool's heap, so all new

@@ -26,6 +26,9 @@ final class ApplyWindow {
   /** Measurements lose the factor e of their weight in this much apply time. */
   private static final double DECAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A report counts as at most this many times its estimate, since it may include a stall. */
+  private static final double MAX_SAMPLE_FACTOR = 8;
+
   private static final double MAX_SLOWDOWN = 3;
   private static final double CATCH_UP_SLOWDOWN = 1.25;
   private static final long MAX_LAG_BEHIND_MAJORITY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -120,7 +123,8 @@ final class ApplyWindow {
     private void measureSpeed(long spentNanos, long work) {
       double nanos = Math.max((double) spentNanos, MIN_NANOS_PER_WORK * work);
       double weight = StrictMath.exp(-nanos / DECAY_NANOS);
-      weightedNanos = weight * weightedNanos + nanos;
+      weightedNanos =
+          weight * weightedNanos + Math.min(nanos, MAX_SAMPLE_FACTOR * nanosPerWork * work);
       weightedWork = weight * weightedWork + work;
       nanosPerWork = weightedNanos / weightedWork;
     }
@@ -174,8 +178,7 @@ final class ApplyWindow {
 
     /** Time passing counts only for the entry that is being applied. Reports count for the rest. */
     long getBacklogNanos(long nowNanos) {
-      long backlogNanos =
-          (long) (nanosPerWork * (newestEntry.totalWork + openWork - applied.totalWork));
+      long backlogNanos = (long) (nanosPerWork * (getTotalWork() - applied.totalWork));
       LoggedEntry next = applied.next;
       if (next == null) {
         return backlogNanos;
@@ -248,7 +251,18 @@ final class ApplyWindow {
     getMember(report.memberId(), nowNanos)
         .recordReport(report, report.term() == term ? report.entryCount() : 0, nowNanos);
     updateMedians(nowNanos);
+    limitCatchUpPause(nowNanos);
     dropOldEntries();
+  }
+
+  /** Returns the work of this term so far, including that of the entry that is being built. */
+  long getTotalWork() {
+    return newestEntry.totalWork + openWork;
+  }
+
+  /** Returns the part of {@link #getTotalWork} that a majority of the members has applied. */
+  long getAppliedWork() {
+    return majorityEntry.totalWork;
   }
 
   /** Returns the estimated time for which a commit that is logged now waits to be applied. */
@@ -311,6 +325,19 @@ final class ApplyWindow {
     while (majorityEntry.next != null && majorityEntry.index < majorityIndex) {
       majorityEntry = majorityEntry.next;
       majorityEntry.majorityAppliedNanos = nowNanos;
+    }
+  }
+
+  /**
+   * The pause rests on an estimate. Once the majority has applied everything, the real duration of
+   * the newest entry bounds it, since a member that is much slower than the majority is ignored.
+   */
+  private void limitCatchUpPause(long nowNanos) {
+    if (getAppliedWork() == getTotalWork()) {
+      long durationNanos = majorityEntry.majorityAppliedNanos - majorityEntry.proposedNanos;
+      long maxPauseNanos =
+          MAX_LAG_BEHIND_MAJORITY_NANOS + (long) (CATCH_UP_SLOWDOWN * MAX_SLOWDOWN * durationNanos);
+      catchUpEndNanos = nowNanos + Math.min(catchUpEndNanos - nowNanos, maxPauseNanos);
     }
   }
 

@@ -16,11 +16,16 @@ final class JobPacer {
   private final double timeShare;
   private long nextTurnNanos;
   private long lastOtherCommitNanos;
+  private long lastTurnNanos;
+
+  /** The {@link ApplyWindow#getTotalWork} after the last turn. */
+  private long lastTurnTotalWork;
 
   /** All its jobs together get {@code timeShare} of the busiest stage's time. */
   JobPacer(double timeShare, long nowNanos) {
     this.timeShare = timeShare;
     this.nextTurnNanos = nowNanos;
+    this.lastTurnNanos = nowNanos;
     this.lastOtherCommitNanos = nowNanos - YIELD_NANOS;
   }
 
@@ -32,11 +37,24 @@ final class JobPacer {
     lastOtherCommitNanos = nowNanos;
   }
 
-  /** Records that a job has logged what keeps the busiest stage busy for {@code busyNanos}. */
-  void recordTurn(long busyNanos, long nowNanos) {
+  /**
+   * Records that a job has logged what keeps the busiest stage busy for an estimated {@code
+   * busyNanos}, and raises the term's work to {@code totalWork}.
+   */
+  void recordTurn(long busyNanos, long totalWork, long nowNanos) {
     if (nowNanos - lastOtherCommitNanos < YIELD_NANOS) {
       long lateNanos = Math.min(nowNanos - nextTurnNanos, MAX_CREDIT_NANOS);
       nextTurnNanos = nowNanos - lateNanos + (long) (busyNanos / timeShare);
+      lastTurnNanos = nowNanos;
+      lastTurnTotalWork = totalWork;
+    }
+  }
+
+  /** Corrects an estimate that was too high: no stage was busy for longer than the turn took. */
+  void recordAppliedWork(long appliedWork, long nowNanos) {
+    if (appliedWork >= lastTurnTotalWork) {
+      long maxIntervalNanos = (long) ((nowNanos - lastTurnNanos) / timeShare);
+      nextTurnNanos = lastTurnNanos + Math.min(nextTurnNanos - lastTurnNanos, maxIntervalNanos);
     }
   }
 }

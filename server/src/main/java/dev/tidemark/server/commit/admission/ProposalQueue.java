@@ -24,6 +24,9 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   /** Stops all commits while the estimates are far too low, as when cold work begins. */
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A commit waits here with its locks, so light flows may keep it out only for this long. */
+  private static final long MAX_HEAVY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int HEAVY_SHARE_DIVISOR = 16;
   private static final int MAX_SMALL_WORK = 1000;
 
@@ -102,9 +105,11 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     if (isEmpty() || !isWindowOpen(nowNanos)) {
       return null;
     }
-    boolean acceptsHeavy = window.getBacklogNanos(nowNanos) <= MAX_HEAVY_BACKLOG_NANOS;
+    boolean isBacklogShort = window.getBacklogNanos(nowNanos) <= MAX_HEAVY_BACKLOG_NANOS;
     for (FairQueue.Flow<T, Usage> flow : queue.getReadyFlows()) {
       JobPacer pacer = findPacer(flow, nowNanos);
+      boolean acceptsHeavy =
+          isBacklogShort || queue.getWaitNanos(flow.key, nowNanos) > MAX_HEAVY_WAIT_NANOS;
       boolean mayStart =
           pacer == null
               ? acceptsHeavy || isLight(flow, nowNanos)
@@ -165,6 +170,8 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
 
   public void recordProgress(ApplyProgress report, long nowNanos) {
     window.recordProgress(report, nowNanos);
+    jobPacer.recordAppliedWork(window.getAppliedWork(), nowNanos);
+    batchPacer.recordAppliedWork(window.getAppliedWork(), nowNanos);
     statistics.applyBacklogNanos.set(window.getBacklogNanos(nowNanos));
   }
 
@@ -237,7 +244,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private void addWork(long work, @Nullable JobPacer pacer, long nowNanos) {
     window.addWork(work, nowNanos);
     if (pacer != null) {
-      pacer.recordTurn(estimateBusyNanos(work), nowNanos);
+      pacer.recordTurn(estimateBusyNanos(work), window.getTotalWork(), nowNanos);
     }
   }
 

@@ -30,6 +30,10 @@ class ProposalQueueTest {
     long maxLagNanos;
     long lastLagNanos;
 
+    /** Added once, to the apply time of the next entry. */
+    long stallNanos;
+
+    boolean serving = true;
     ApplyProgress lastReport;
 
     Member(int id) {
@@ -44,13 +48,14 @@ class ProposalQueueTest {
     }
 
     void applyEntry(long sequence, Commit commit) {
-      long applyNanos = nanosPerWork * commit.work();
+      long applyNanos = nanosPerWork * commit.work() + stallNanos;
+      stallNanos = 0;
       long arrivalNanos = logEndNanos + roundTripNanos;
       lastLagNanos = Math.max(0, freeNanos - arrivalNanos);
       maxLagNanos = Math.max(maxLagNanos, lastLagNanos);
       freeNanos = arrivalNanos + lastLagNanos + applyNanos;
       busyNanos += applyNanos;
-      ApplyProgress report = new ApplyProgress(id, TERM, sequence + 1, busyNanos, true);
+      ApplyProgress report = new ApplyProgress(id, TERM, sequence + 1, busyNanos, serving);
       scheduler.schedule(
           freeNanos - scheduler.getNanos() + (id == 0 ? 0 : roundTripNanos),
           () -> {
@@ -208,6 +213,66 @@ class ProposalQueueTest {
 
     assertThat(job.savedWork).isBetween(800_000L, 1_050_000L);
     assertThat(ownEditor.maxLatencyNanos).isLessThan(4 * MILLISECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallInTheApplyOfAnEditDoesNotStopALaterJob(boolean batch) {
+    addEditor();
+    stallMembersInOneEntry();
+
+    Writer job = new Writer(1, batch, 2, 10_000, 0);
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(job.savedWork).isGreaterThan(300_000);
+    assertThat(job.maxLatencyNanos).isLessThan(200 * MILLISECOND);
+  }
+
+  @Test
+  void stallInTheApplyOfAnEditDoesNotStopLaterEditsWhileAMemberIsNotWaitedFor() {
+    members.get(2).serving = false;
+    Writer editor = addEditor();
+    stallMembersInOneEntry();
+    editor.savedWork = 0;
+
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(editor.savedWork).isGreaterThan(200 * EDIT_WORK);
+  }
+
+  /** Cold edits make the estimate for the job's first commit 100 times too high. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseAfterAnOverestimatedCommitFollowsItsRealDuration(boolean allMembersServe) {
+    members.get(2).serving = allMembersServe;
+    members.forEach(member -> member.nanosPerWork = 100_000);
+    addEditor();
+    runFor(Duration.ofSeconds(5));
+    members.forEach(member -> member.nanosPerWork = 1000);
+
+    Writer job = new Writer(1, true, 1, 100_000, 0);
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(job.savedWork).isGreaterThanOrEqualTo(300_000);
+  }
+
+  /** Returns once every member has reported an entry whose application took 1 s. */
+  private void stallMembersInOneEntry() {
+    runFor(Duration.ofSeconds(2));
+    members.forEach(member -> member.stallNanos = 1_000 * MILLISECOND);
+    runFor(Duration.ofMillis(1_012));
+  }
+
+  @Test
+  void batchCommitDoesNotHoldItsLocksThroughoutAnOverload() {
+    for (int clientId = 10; clientId < 110; clientId++) {
+      writers.add(new Writer(clientId, false, 4, 500, 0));
+    }
+    runFor(Duration.ofSeconds(1));
+    Writer job = new Writer(1, true, 1, 1_000, 0);
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(job.savedWork).isPositive();
   }
 
   private Writer addEditor() {
