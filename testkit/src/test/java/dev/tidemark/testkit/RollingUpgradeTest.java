@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.node.TidemarkServer;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.testing.StartsProcesses;
@@ -14,7 +15,9 @@ import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,6 +50,7 @@ class RollingUpgradeTest {
   private final Map<Integer, TidemarkServer> serversById = new HashMap<>();
   private final AtomicLongArray savedCounts = new AtomicLongArray(WRITER_COUNT);
   private volatile boolean stopping;
+  private Map<String, String> settingOverrides = Map.of();
   private LocalCluster cluster;
 
   @BeforeEach
@@ -142,6 +147,62 @@ class RollingUpgradeTest {
     waitUntilServingAt(NEW_LEVEL);
   }
 
+  @Test
+  void memberBelowTheLevelIsRefusedByAStoreCopy() throws Exception {
+    settingOverrides =
+        Map.of("storage.checkpoint_interval", "200ms", "replication.retained_size", "256KiB");
+    for (int memberId = 0; memberId < SERVER_COUNT; memberId++) {
+      restartServer(memberId, NEW_LEVEL);
+      await().atMost(TIMEOUT).until(serversById.get(memberId)::isServing);
+    }
+    waitUntilServingAt(NEW_LEVEL);
+    serversById.remove(2).close();
+    FileTrees.deleteTree(cluster.getDataDirectory(2));
+    Files.createDirectory(cluster.getDataDirectory(2));
+    purgeLogs();
+
+    startServer(2, OLD_LEVEL);
+    Throwable failure = serversById.get(2).getFailure().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(failure)
+        .hasMessageContainingAll("has format level " + NEW_LEVEL, "supports up to " + OLD_LEVEL)
+        .hasStackTraceContaining("CopyVerifier");
+    assertThat(cluster.getDataDirectory(2).resolve("identity.toml"))
+        .content()
+        .contains("format_version = " + OLD_LEVEL);
+
+    restartServer(2, NEW_LEVEL);
+    waitUntilServingAt(NEW_LEVEL);
+  }
+
+  /** Commits until each running server has deleted or reused its current log segment. */
+  private void purgeLogs() {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] data = new byte[256 << 10];
+    random.nextBytes(data);
+    String firstData = new String(data, 1000, 32, StandardCharsets.ISO_8859_1);
+    try (TidemarkClient client = connectClient()) {
+      client.begin().store(TidemarkClient.ROOT_OID, data.clone()).commit();
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(NoSuchFileException.class)
+          .until(
+              () -> {
+                random.nextBytes(data);
+                client.begin().store(TidemarkClient.ROOT_OID, data.clone()).commit();
+                return !logContainsText(0, firstData) && !logContainsText(1, firstData);
+              });
+    }
+  }
+
+  private boolean logContainsText(int memberId, String text) throws IOException {
+    for (Path file : FileTrees.listEntries(cluster.getDataDirectory(memberId).resolve("log"))) {
+      if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Increments its own count and the total, which is the last object, and checks each snapshot. */
   private void runWriter(long[] oids, int writerIndex) {
     try (TidemarkClient client = connectClient()) {
@@ -192,7 +253,7 @@ class RollingUpgradeTest {
     serversById.put(
         memberId,
         TidemarkServer.start(
-            cluster.getConfig(memberId),
+            ServerConfig.read(cluster.getDirectory().getConfigFile(memberId), settingOverrides),
             new TidemarkServer.Interceptor() {
               @Override
               public ConnectionHandler accept(
