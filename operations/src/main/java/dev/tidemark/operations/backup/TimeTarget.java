@@ -125,7 +125,7 @@ final class TimeTarget {
     if (clientDispute != null) {
       throw createRefusal(
           clientDispute
-              + ", so a clock was wrong"
+              + ", so a clock was wrong or the request took that long to arrive"
               + (lastBeforeByServerTid == 0
                   ? ""
                   : ". The server's clock alone would select TID " + lastBeforeByServerTid));

@@ -41,6 +41,11 @@ public final class ClusterClock {
   /** Smaller corrections are skipped, so that network jitter does not reorder commit times. */
   private static final long MIN_CORRECTION_MICROS = TOLERANCE_MICROS / 10;
 
+  /** The year 2001. A lower time comes from a clock that was never set, and disputes nothing. */
+  private static final long MIN_CLIENT_MICROS = 1_000_000_000_000_000L;
+
+  private static final long MAX_CLIENT_MICROS = 100 * MIN_CLIENT_MICROS;
+
   /** Another server's wall clock, as an offset from {@link #getUptimeMicros}. */
   private record Reading(long offsetMicros, long receivedMicros) {}
 
@@ -109,7 +114,8 @@ public final class ClusterClock {
    *     or 0
    */
   public long computeClientMicros(long clientMicros, long receivedNanos) {
-    return clientMicros == 0 || voterIds.get().size() > 1
+    boolean plausible = clientMicros >= MIN_CLIENT_MICROS && clientMicros <= MAX_CLIENT_MICROS;
+    return !plausible || voterIds.get().size() > 1
         ? 0
         : clientMicros + TimeUnit.NANOSECONDS.toMicros(monotonicNanos.getAsLong() - receivedNanos);
   }
