@@ -46,6 +46,21 @@ class RefusedOverrideTest {
   }
 
   @Test
+  void memberThatRequiresTlsIsNotDown() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).tls(true).create().start()) {
+      cluster.killServer(0);
+      TestCluster.setMarkerExpiry(cluster, 0, "1s");
+      // Server 0 now has no certificates, as if it had been down while TLS was set up.
+      Path configFile = cluster.getDirectory().getConfigFile(0);
+      Files.writeString(
+          configFile, Files.readString(configFile).replaceAll("(?m)^certificates = .*$", ""));
+
+      assertThat(runAccepted(ExitCode.IN_USE, "recover", cluster))
+          .contains("Server 1 may be running", "only one end uses TLS");
+    }
+  }
+
+  @Test
   void memberWithAnotherProtocolVersionIsNotDown() throws IOException {
     try (LocalCluster cluster = createStoppedCluster(3);
         ServerSocket listener = new ServerSocket()) {

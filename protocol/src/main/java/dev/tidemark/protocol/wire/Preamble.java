@@ -17,6 +17,10 @@ public final class Preamble {
   public static final VersionRange SUPPORTED_VERSIONS = new VersionRange(3, 3);
   public static final int BYTES = Integer.BYTES + 2 * Short.BYTES;
 
+  /** Also the result of a connection without TLS to a server that requires it. */
+  public static final String WRONG_MAGIC_REASON =
+      "The remote end does not speak the Tidemark protocol, or only one end uses TLS";
+
   private static final int MAGIC = 0x54444d4b;
 
   /** The preamble of a lower version ends after {@code maxVersion}. */
@@ -39,8 +43,7 @@ public final class Preamble {
       return false;
     }
     if (input.getInt(input.position()) != MAGIC) {
-      throw new MalformedFrameException(
-          "The remote end does not speak the Tidemark protocol, or only one end uses TLS");
+      throw new MalformedFrameException(WRONG_MAGIC_REASON);
     }
     int maxVersion = Short.toUnsignedInt(input.getShort(input.position() + Integer.BYTES));
     int minVersion = maxVersion;

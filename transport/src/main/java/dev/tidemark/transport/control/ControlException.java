@@ -2,6 +2,7 @@ package dev.tidemark.transport.control;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.VersionRange;
+import dev.tidemark.protocol.wire.Preamble;
 
 /** A control request that failed. */
 public final class ControlException extends RuntimeException {
@@ -17,9 +18,11 @@ public final class ControlException extends RuntimeException {
     return code;
   }
 
-  /** Returns whether a server answered, but a certificate, a user or a version was refused. */
+  /** Returns whether a server answered, but a certificate, a user or the protocol was refused. */
   public boolean isAccessRefused() {
+    String message = String.valueOf(getMessage());
     return code == ErrorCode.PERMISSION_DENIED
-        || String.valueOf(getMessage()).contains(VersionRange.MISMATCH_PREFIX);
+        || message.contains(VersionRange.MISMATCH_PREFIX)
+        || message.contains(Preamble.WRONG_MAGIC_REASON);
   }
 }
