@@ -6,13 +6,16 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +32,9 @@ final class ComponentExpressions {
           "java/util/Set.copyOf",
           "java/util/Map.copyOf",
           "java/util/Objects.requireNonNull");
+
+  private static final MethodTypeDesc EQUALS_SIGNATURE =
+      MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
 
   private ComponentExpressions() {}
 
@@ -61,6 +67,40 @@ final class ComponentExpressions {
       findDefault(component).ifPresent(operands::add);
     }
     return new KeyExpression(KeyOperator.FIELD, operands, allNames);
+  }
+
+  /**
+   * Returns whether the accessor of {@code component} receives the stored value, and may replace it,
+   * as in {@code title == null ? "untitled" : title}. That of a collection is taken to copy it.
+   */
+  static boolean needsAccessorCode(RecordComponent component) {
+    return !isCollection(component.getType()) && isKeptByConstructor(component);
+  }
+
+  /** Returns whether {@code type} is or contains a record that overrides {@code equals}. */
+  static boolean hasOverriddenEquals(Type type, Set<Type> visitedTypes) {
+    if (!visitedTypes.add(type)) {
+      return false;
+    }
+    List<Type> parts = new ArrayList<>(ResolvedType.listArguments(type));
+    if (type instanceof ParameterizedType generic) {
+      parts.add(generic.getRawType());
+    } else if (type instanceof Class<?> rawType && rawType.isSealed()) {
+      parts.addAll(List.of(rawType.getPermittedSubclasses()));
+    } else if (type instanceof Class<?> rawType && rawType.isRecord() && rawType != Ref.class) {
+      // The compiler's equals is one call of ObjectMethods.
+      if (ClassFiles.findCode(rawType, "equals", EQUALS_SIGNATURE).orElse(List.of()).stream()
+          .noneMatch(
+              element ->
+                  element instanceof InvokeDynamicInstruction call
+                      && call.bootstrapMethod().owner().displayName().equals("ObjectMethods"))) {
+        return true;
+      }
+      for (RecordComponent component : rawType.getRecordComponents()) {
+        parts.add(component.getGenericType());
+      }
+    }
+    return parts.stream().anyMatch(part -> hasOverriddenEquals(part, visitedTypes));
   }
 
   /** Returns the record that the canonical constructor of {@code type} makes of {@code values}. */
@@ -120,8 +160,7 @@ final class ComponentExpressions {
     StoredField annotation = component.getAnnotation(StoredField.class);
     ScalarCodec scalar = ScalarCodec.find(type);
     if (scalar == null) {
-      boolean isCollection = type == List.class || type == Set.class || type == Map.class;
-      return Optional.of(isCollection ? KeyExpression.EMPTY_LIST : KeyExpression.NULL);
+      return Optional.of(isCollection(type) ? KeyExpression.EMPTY_LIST : KeyExpression.NULL);
     }
     Object value =
         annotation == null || annotation.defaultValue().isEmpty()
@@ -169,6 +208,10 @@ final class ComponentExpressions {
           other.opcode() == Opcode.CHECKCAST && followsLoad(code, index - 1, slot);
       default -> false;
     };
+  }
+
+  private static boolean isCollection(Class<?> type) {
+    return type == List.class || type == Set.class || type == Map.class;
   }
 
   private static int getParameterSlot(RecordComponent component) {

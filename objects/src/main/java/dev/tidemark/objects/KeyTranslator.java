@@ -151,7 +151,8 @@ final class KeyTranslator {
               owner, arguments.stream().map(KeyTranslator::toExpression).toList()),
           owner);
     }
-    if (isLibraryClass(owner) || (owner.isEnum() && method.name().matches("name|equals"))) {
+    if (isLibraryClass(owner)
+        || (owner.isEnum() && !method.isStatic() && method.name().matches("name|equals"))) {
       return LibraryCalls.translateCall(this, owner, method, arguments);
     }
     if (method.isStatic() || method.name().startsWith("lambda$") || owner.isEnum()) {
@@ -198,7 +199,16 @@ final class KeyTranslator {
     Optional<RecordComponent> component =
         ComponentExpressions.findComponent(recordType, method.name());
     if (component.isPresent() && method.signature().parameterCount() == 0) {
-      return readComponent(arguments.getFirst(), component.get());
+      return ComponentExpressions.needsAccessorCode(component.get())
+          ? runMethod(
+              recordType,
+              new MethodName(
+                  method.owner(),
+                  method.name(),
+                  MethodTypeDesc.of(component.get().getType().describeConstable().orElseThrow()),
+                  false),
+              arguments)
+          : readComponent(arguments.getFirst(), component.get());
     }
     Class<?> implementingType =
         Stream.concat(

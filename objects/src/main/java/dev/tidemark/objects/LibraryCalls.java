@@ -11,6 +11,7 @@ import static dev.tidemark.objects.KeyExpression.createNode;
 import dev.tidemark.objects.KeyTranslator.MethodName;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Type;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -224,6 +225,12 @@ final class LibraryCalls {
   }
 
   private TypedExpression removeDuplicates() {
+    Type elementType = getTyped(0).getTypeArgument(0);
+    if (ComponentExpressions.hasOverriddenEquals(elementType, new HashSet<>())) {
+      throw new UntranslatableException(
+          "removes duplicates of %s, which is or contains a record that overrides equals"
+              .formatted(elementType.getTypeName()));
+    }
     translator.recordDuplicateRemoval();
     return getTyped(0);
   }

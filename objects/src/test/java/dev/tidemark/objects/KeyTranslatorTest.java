@@ -34,6 +34,10 @@ class KeyTranslatorTest {
     boolean isPublic() {
       return this == PUBLISHED;
     }
+
+    static String name(Status status) {
+      return status == DRAFT ? "private" : "public";
+    }
   }
 
   record Author(String name, int rank) {}
@@ -51,6 +55,31 @@ class KeyTranslatorTest {
       text = text.strip();
     }
   }
+
+  @StoredType(name = "Page")
+  record OldPage(int number) {}
+
+  @StoredType(name = "Page")
+  record Page(int number, String title) {
+    @Override
+    public String title() {
+      return title == null ? "a" : title;
+    }
+  }
+
+  record Tag(String id, String label) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Tag tag && tag.id.equals(id);
+    }
+
+    @Override
+    public int hashCode() {
+      return id.hashCode();
+    }
+  }
+
+  record TagPosition(Tag tag, int offset) {}
 
   record Post(
       String title,
@@ -317,6 +346,31 @@ class KeyTranslatorTest {
   }
 
   @Test
+  void overriddenAccessorAppliesToAnAbsentField() {
+    var index = Index.declareUnique("byTitle", Page.class, String.class, Page::title);
+    assertThat(computeKeys(index, new OldPage(1))).containsExactly("6100");
+    assertThat(computeKeys(index, new Page(1, "b"))).containsExactly("6200");
+  }
+
+  @Test
+  void removingDuplicatesByAnOverriddenEqualsIsRefused() {
+    assertRefused(
+        post -> Set.copyOf(List.of(new Tag("a", post.title()))).isEmpty() ? "a" : "b",
+        "overrides equals");
+    assertRefused(
+        post ->
+            Stream.of(new TagPosition(new Tag("a", post.title()), 0)).distinct().toList().isEmpty()
+                ? "a"
+                : "b",
+        "overrides equals");
+  }
+
+  @Test
+  void staticMethodOfAnEnumMayBeCalledName() {
+    assertKeysMatch(String.class, post -> Status.name(post.status()));
+  }
+
+  @Test
   void caseMappingIgnoresCharactersOfLaterUnicodeVersions() {
     // Unicode 8 added the lower case of Cherokee, whose upper case is older.
     assertThat(CaseMapping.toLowerCase("ÄᎠB", 7)).isEqualTo("äᎠb");
@@ -367,7 +421,11 @@ class KeyTranslatorTest {
 
   /** Returns the entry keys of {@code member} as the object 1. */
   private static List<String> computeKeys(Index<?, ?, ?> index, Object member) {
-    byte[] data = CODEC.encodeObject(member, null).data();
+    ObjectCodec codec =
+        member instanceof Post || member instanceof Content
+            ? CODEC
+            : new ObjectCodec(List.of(member.getClass()));
+    byte[] data = codec.encodeObject(member, null).data();
     StoredFields fields = StoredFields.readObject(1, data, index.definition.collectFieldNames());
     StoredIndex stored =
         new StoredIndex(
