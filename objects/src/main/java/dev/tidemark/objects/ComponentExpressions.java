@@ -70,8 +70,8 @@ final class ComponentExpressions {
   }
 
   /**
-   * Returns whether the accessor of {@code component} receives the stored value, and may replace it,
-   * as in {@code title == null ? "untitled" : title}. That of a collection is taken to copy it.
+   * Returns whether the accessor of {@code component} receives the stored value, and may replace
+   * it, as in {@code title == null ? "untitled" : title}. That of a collection is taken to copy it.
    */
   static boolean needsAccessorCode(RecordComponent component) {
     return !isCollection(component.getType()) && isKeptByConstructor(component);
