@@ -97,6 +97,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [The real store in the simulation](simulated-store.md)
 - [Modules and packages](layout.md)
+- [Running the tests concurrently](test-scheduling.md)
 - [Deterministic simulation](simulation.md)
 - [The real log in the simulation](simulated-replication.md)
 - [Fault testing](fault-testing.md)

@@ -183,7 +183,7 @@ class CommitAdmissionTest {
   }
 
   @Test
-  void primaryRetainsOneCopyOfEachStagedEnvelope() {
+  void applyAllocatesAtMostTwoCopiesOfAStagedCommit() {
     // The files in memory would count as allocations of apply.
     ObjectStore discardingStore =
         new ForwardingObjectStore(TestStores.openStore()) {
