@@ -4,16 +4,19 @@ import static dev.tidemark.objects.IndexFixture.BY_SLUG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.IndexFixture.Post;
 import dev.tidemark.testkit.EmbeddedServer;
+import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,41 @@ class DamagedIndexBuildTest {
     posts.rebuildIndexes();
     assertAllMembersIndexed(3);
     assertThat(database.read(archive::checkIndexes)).isEqualTo(new IndexReport(1, 1, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersOfADamagedMemberMapCanBeAddedToANewCollection(boolean isRebuilt) throws IOException {
+    long[] oids = storeOldCollection();
+    if (isRebuilt) {
+      posts.rebuildIndexes();
+    }
+    database.execute(
+        tx -> {
+          MapHandle handle = tx.get(posts.definitions).getMemberMap().getHandle();
+          byte[] key = KeyCodec.create(Long.class).encode(oids[0]).data();
+          // The value is otherwise unused, and makes the leaf contain the marker.
+          TreeEntry entry =
+              new TreeEntry(key, MARKER.getBytes(StandardCharsets.UTF_8), new long[] {oids[0]});
+          if (isRebuilt) {
+            tx.writeProtectedMap(handle, map -> map.put(entry));
+          } else {
+            tx.openMap(handle).put(entry);
+          }
+        });
+    reopenWithDamage("whole");
+    assertThatThrownBy(
+            () -> {
+              posts.rebuildIndexes();
+              database.read(posts::checkIndexes);
+            })
+        .isInstanceOf(RefusedException.class);
+
+    posts.dropIndex("bySlug");
+    database.run(tx -> tx.delete(posts.definitions).removeRoot("whole"));
+    posts = database.openCollection("whole", Post.class, BY_SLUG);
+    database.execute(tx -> LongStream.of(oids).forEach(oid -> posts.add(tx, new Ref<>(oid))));
+    assertAllMembersIndexed(4);
   }
 
   /** Stores {@link IndexFixture}, and returns the OIDs of the members of the collection "whole". */
