@@ -56,7 +56,8 @@ The first three were found by tests in virtual time (`ProposalQueueTest`, `Commi
 
 - **Votes that wait for locks need no shedding, since the holder's commit rejects them.** That holds only for decoded votes. At 9x on 32 cores the waiters filled the spool's heap, so all new
   votes were encoded, and each had to be granted and decoded again just to conflict. Draining 12 s of load took 32 s, against 2 s at 6x. Such votes are now shed, and a congested spool refuses
-  small requests instead of giving them files. The mechanism was read from profiles and the code.
+  small requests instead of giving them files. The mechanism was read from profiles and the code. Afterwards, one run of `bench overload` on four cores that the generator saturated
+  drained in 4.4 s (16 s before, after a longer overload), refused or saved each probe within 1.8 s (10.7 s), and kept 74% of a peak of 3,475 commits a second. The targets of 2 s, 1 s and 90% are not met there.
 
 ## Limits
 
