@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.directory.ClusterDirectory;
@@ -18,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,8 +149,11 @@ class LostFilesTest {
     }
   }
 
-  @Test
-  void standaloneServerSavesItsCommitsInCheckpointWhenItsLogIsDeleted() throws IOException {
+  /** With further commits, the log needs a new file and fails before the periodic check. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standaloneServerSavesItsCommitsInCheckpointWhenItsLogIsDeleted(boolean commitsContinue)
+      throws IOException {
     try (LocalCluster cluster =
         TestCluster.configure(directory)
             .setting(CHECKPOINT_INTERVAL, "1h")
@@ -157,7 +162,28 @@ class LostFilesTest {
             .start()) {
       long oid = createObject(cluster.getServers());
 
-      FileTrees.deleteTree(cluster.getDataDirectory(0).resolve("log"));
+      try (TidemarkClient client =
+          TidemarkClient.builder()
+              .servers(cluster.getServers())
+              .inMemoryCache()
+              .commitTimeout(Duration.ofSeconds(1))
+              .connect()) {
+        byte[] data = new byte[8 << 20];
+        new SplittableRandom(1).nextBytes(data);
+        FileTrees.deleteTree(cluster.getDataDirectory(0).resolve("log"));
+        if (commitsContinue) {
+          assertThatThrownBy(
+                  () -> {
+                    while (true) {
+                      try (Transaction transaction = client.begin()) {
+                        transaction.create(data);
+                        transaction.commit();
+                      }
+                    }
+                  })
+              .isInstanceOf(TidemarkException.class);
+        }
+      }
 
       waitForStop(cluster, 0);
       String config = "--config=" + cluster.getDirectory().getConfigFile(0);

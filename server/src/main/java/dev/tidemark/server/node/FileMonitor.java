@@ -11,14 +11,19 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a server whose files another process has deleted or replaced. Thread-safe. */
 final class FileMonitor implements AutoCloseable {
@@ -26,12 +31,21 @@ final class FileMonitor implements AutoCloseable {
 
   private final FileWatch watch;
   private final Path statePath;
+  private final Path logPath;
+  private final Consumer<Throwable> failureHandler;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tidemark-file-monitor").daemon().factory());
 
+  private volatile @Nullable Supplier<ServerCore> core;
+
+  /** Owned by the thread of {@link #timer}. */
+  private boolean hasFailed;
+
   /** Records the files of {@code directory}, none of which may be open yet. */
-  FileMonitor(DataDirectory directory) {
+  FileMonitor(DataDirectory directory, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    logPath = directory.getLogDirectory().toAbsolutePath().normalize();
     StateDirectory state = directory.getState();
     statePath = state.path().toAbsolutePath().normalize();
     Path identityFile = directory.getPath().resolve("identity.toml");
@@ -59,34 +73,63 @@ final class FileMonitor implements AutoCloseable {
   }
 
   /** Checks the files periodically. Closing the result waits for a running check. */
-  AutoCloseable startChecks(Supplier<ServerCore> core, Consumer<Throwable> failureHandler) {
+  AutoCloseable startChecks(Supplier<ServerCore> currentCore) {
+    core = currentCore;
     long intervalMillis = CHECK_INTERVAL.toMillis();
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> checkFiles(core.get(), failureHandler),
-            intervalMillis,
-            intervalMillis,
-            TimeUnit.MILLISECONDS);
+            () -> checkFiles(null), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     return timer;
   }
 
-  private void checkFiles(ServerCore core, Consumer<Throwable> failureHandler) {
-    List<LostFile> lostFiles = watch.findLostFiles();
-    if (lostFiles.isEmpty()) {
+  /**
+   * Passes a fatal error to the failure handler. If the log has missed a file before a check did,
+   * the commits are first saved as after that check.
+   */
+  void reportFailure(Throwable cause) {
+    if (core == null || !isMissingLogFile(cause)) {
+      failureHandler.accept(cause);
       return;
     }
-    timer.shutdown();
-    String message = FileWatch.describeLoss(lostFiles);
+    try {
+      timer.execute(() -> checkFiles(cause));
+    } catch (RejectedExecutionException _) {
+      // The server is closing.
+      failureHandler.accept(cause);
+    }
+  }
+
+  private boolean isMissingLogFile(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(
+            cause ->
+                cause instanceof NoSuchFileException missing
+                    && Path.of(Objects.toString(missing.getFile()))
+                        .toAbsolutePath()
+                        .normalize()
+                        .startsWith(logPath));
+  }
+
+  private void checkFiles(@Nullable Throwable logFailure) {
+    List<LostFile> lostFiles = watch.findLostFiles();
+    if (hasFailed || (lostFiles.isEmpty() && logFailure == null)) {
+      return;
+    }
+    hasFailed = true;
     if (lostFiles.stream().anyMatch(lost -> lost.path().startsWith(statePath))) {
       // DamageRecovery then has the next start replace the state with a peer's.
-      failureHandler.accept(new DamagedRecordException(message));
+      failureHandler.accept(new DamagedRecordException(FileWatch.describeLoss(lostFiles)));
       return;
     }
-    CommandException failure = new CommandException(ExitCode.FAILURE, message);
+    Throwable failure =
+        lostFiles.isEmpty()
+            ? Objects.requireNonNull(logFailure)
+            : new CommandException(ExitCode.FAILURE, FileWatch.describeLoss(lostFiles));
     try {
       // The commits since the last checkpoint may now exist only in memory.
-      core.close().join();
-      core.takeCheckpoint();
+      ServerCore currentCore = Objects.requireNonNull(core).get();
+      currentCore.close().join();
+      currentCore.takeCheckpoint();
     } catch (RuntimeException checkpointFailure) {
       failure.addSuppressed(checkpointFailure);
     }

@@ -107,7 +107,8 @@ public final class TidemarkServer implements AutoCloseable {
       }
       spaceWaits = FullDisks.registerDirectory(directory.getPath(), Libc.listDiskFullMessages());
       resources.add(spaceWaits);
-      FileMonitor fileMonitor = resources.add(new FileMonitor(directory));
+      FileMonitor fileMonitor =
+          resources.add(new FileMonitor(directory, cause -> reportFailure(directory, cause)));
       checkPortIsFree(config.getListenAddress());
       checkPortIsFree(config.getPeerListenAddress());
       String metricsAddress = config.findMetricsAddress().orElse(null);
@@ -156,7 +157,7 @@ public final class TidemarkServer implements AutoCloseable {
               sampleDiskSpace(config, directory, interceptor),
               interceptor.getClock(),
               new AdminCommands(),
-              cause -> reportFailure(directory, cause));
+              fileMonitor::reportFailure);
       replicaHolder = replicaSlot.add(new ReplicaHolder(node));
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
@@ -168,7 +169,7 @@ public final class TidemarkServer implements AutoCloseable {
       fence.checkNotSuperseded();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
-      resources.add(fileMonitor.startChecks(this::getCore, node.failureHandler()));
+      resources.add(fileMonitor.startChecks(this::getCore));
       resources.add(fence.startRequests());
       acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
       // The port closes before the core does.
