@@ -63,6 +63,18 @@ A full spool encodes every vote, and votes that waited for locks were never shed
 Re-indexes conflict with each other and queue for reservations long before a server is busy.
 With empty caches, the render p99 was 4.2 (0.3) and 4.6 (9cb4614f) in the first 6 s, and nothing failed.
 
+## After shedding the votes that wait for locks
+
+69de3be6 sheds votes that queue for a contended lock or overflow a congested spool. [performance.md](../docs/performance.md#flow-control) has its four runs.
+
+- At 9x, draining fell from 32 to 5.4 s, and the longest single commit from 11.4 to 0.14 s. That supports the convoy, without proving it.
+- With 256 MiB, the edit p99 fell from 12.5 to 1.4 s. But 1,209 transactions failed, mostly because the spool was congested: the jobs' load gets other clients refused.
+- `publishing` beside `reindex` drains in 3 s instead of 34, but still fails 6,244 transactions, with the commit thread at 70%. Steal time was 4.7 cores, so the run
+  does not count. Why a job of about 600 small commits a second overloads it is not known.
+- `scan` alone reached 615,000 objects a second, against 1.1 to 1.5 million in other runs, and edits beside it were slower than at 9cb4614f. It followed `upload`,
+  whose writes may still have been reclaimed: the unrelated write had a p99 of 15 ms. A regression is not ruled out.
+- The render p99 beside `rewrite` and `upload` was 6 ms at 9cb4614f and 16 to 23 ms in both later commits. The cause was not found.
+
 ## The ordinary path
 
 5fd83e5e has credit and the spool. [performance.md](../docs/performance.md#release-04) has its comparison with 0.3. The servers' CPU time on `vandel` was
