@@ -104,3 +104,9 @@ Planted defects, in 60 seeds each:
 | Bugs 26, 182 and 189 | `ConnectionMemoryTest`, `LargeInvalidationTest`, `HeapBudgetsTest`, `MisbehavingClientsTest` |
 | Bugs 27, 172 and 223; fairness | `LargeLoadTest`, `CatchUpMemoryTest`, `ReadQueueTest` |
 | Bugs 119, 190, 204 and 205 | `ReadSchedulerTest` |
+
+## A false deadlock in the simulation
+
+Seed 1032157, on aef67a18, reported a deadlock of a standby's link with 373 unsent bytes. The primary could not send, and the simulated socket holds
+back its writable event during such a partition, as TCP does without acknowledgments. The monitor took the connection for idle. A socket with a
+pending event now counts as in progress; with that change alone, the seed passes.

@@ -118,8 +118,9 @@ final class SimulatedSocket implements PolledSocket {
     return peer != null && isEndQuiescent() && peer.isEndQuiescent();
   }
 
+  /** A partition also holds back the event that the socket has become writable. */
   private boolean isEndQuiescent() {
-    return !closed && unreadBytes == 0 && thread.process.isIdle();
+    return !closed && unreadBytes == 0 && !eventScheduled && thread.process.isIdle();
   }
 
   private int getFreeBytes() {
