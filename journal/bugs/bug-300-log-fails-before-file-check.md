@@ -8,3 +8,4 @@
 - **Fix.** The components' fatal errors pass through `FileMonitor`. A missing file of the log runs the same check on the same thread, so the error can
   neither precede nor interrupt the checkpoint.
 - **Test.** `LostFilesTest.standaloneServerSavesItsCommitsInCheckpointWhenItsLogIsDeleted`, with continuing commits.
+- **Limit.** On a full disk that checkpoint waits for space, and the server reports the deletion only afterwards.

@@ -132,8 +132,9 @@ final class FileMonitor implements AutoCloseable {
       currentCore.takeCheckpoint();
     } catch (RuntimeException checkpointFailure) {
       failure.addSuppressed(checkpointFailure);
+    } finally {
+      failureHandler.accept(failure);
     }
-    failureHandler.accept(failure);
   }
 
   @Override
