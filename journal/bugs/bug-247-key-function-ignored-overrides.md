@@ -13,10 +13,11 @@
 **Fix.** It runs an accessor's code like that of any other method, so a plain accessor gives the same expression as before. It refuses to remove
 duplicates of a type that contains a record with its own `equals`. Only declarations do more work.
 
-**Not done.**
-- The accessor of a collection is still taken to return an equal one. Most overridden ones copy it with calls that have no translation, and would be refused.
-- The accessor of a component that the constructor assigns is not run, because it receives another value than the stored one.
-- `URI.equals` ignores the case of a host, so `distinct` before `toString` can keep one key more than Java.
-- Where Java throws a `NullPointerException`, a condition or a concatenation still gives a key. The manual promised a null key, and is corrected.
+**Four further differences.**
+- A collection's accessor, such as `tags.isEmpty() ? List.of("untagged") : tags`, gave no key for a member from before that component. Running its code would refuse most overridden accessors,
+  which copy with calls that have no translation. A stored field already is the accessor's result, so only the default of an absent one was wrong. Such a field now has none, and a build writes the member again.
+- The accessor of a component that the constructor assigns is not run. That is right for the same reason: the field has no default.
+- `URI.equals` ignores the case of a host, so `distinct` before `toString` kept one key more than Java. That is refused.
+- Where Java throws a `NullPointerException`, a condition or a concatenation still gives a key. Java has no result to differ from, and the manual says so.
 
-**Tests.** Three of `KeyTranslatorTest`, from `overriddenAccessorAppliesToAnAbsentField` on.
+**Tests.** Five of `KeyTranslatorTest`, from `overriddenAccessorAppliesToAnAbsentField` on.

@@ -16,6 +16,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +32,13 @@ final class ComponentExpressions {
           "java/util/List.copyOf",
           "java/util/Set.copyOf",
           "java/util/Map.copyOf",
+          "java/util/Collections.unmodifiableList",
+          "java/util/Collections.unmodifiableSet",
+          "java/util/Collections.unmodifiableMap",
           "java/util/Objects.requireNonNull");
+
+  private static final Set<Opcode> PLAIN_ACCESSOR_OPCODES =
+      Set.of(Opcode.ALOAD_0, Opcode.CHECKCAST, Opcode.ARETURN);
 
   private static final MethodTypeDesc EQUALS_SIGNATURE =
       MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
@@ -63,7 +70,7 @@ final class ComponentExpressions {
     List<String> allNames = new ArrayList<>(List.of(names.name()));
     allNames.addAll(names.aliases());
     List<KeyExpression> operands = new ArrayList<>(List.of(source));
-    if (isKeptByConstructor(component)) {
+    if (isKeptByConstructor(component) && (!isCollection(type) || isKeptByAccessor(component))) {
       findDefault(component).ifPresent(operands::add);
     }
     return new KeyExpression(KeyOperator.FIELD, operands, allNames);
@@ -71,16 +78,23 @@ final class ComponentExpressions {
 
   /**
    * Returns whether the accessor of {@code component} receives the stored value, and may replace
-   * it, as in {@code title == null ? "untitled" : title}. That of a collection is taken to copy it.
+   * it, as in {@code title == null ? "untitled" : title}. Other components are read as stored,
+   * which is as their accessor returned them.
    */
   static boolean needsAccessorCode(RecordComponent component) {
     return !isCollection(component.getType()) && isKeptByConstructor(component);
   }
 
-  /** Returns whether {@code type} is or contains a record that overrides {@code equals}. */
+  /**
+   * Returns whether {@code type} is or contains a type whose equal values may be stored
+   * differently.
+   */
   static boolean hasOverriddenEquals(Type type, Set<Type> visitedTypes) {
     if (!visitedTypes.add(type)) {
       return false;
+    }
+    if (type == URI.class) {
+      return true; // It ignores the case of a host.
     }
     List<Type> parts = new ArrayList<>(ResolvedType.listArguments(type));
     if (type instanceof ParameterizedType generic) {
@@ -196,14 +210,37 @@ final class ComponentExpressions {
     return !code.isEmpty();
   }
 
+  /** Returns whether the accessor certainly returns its field, or a copy. */
+  private static boolean isKeptByAccessor(RecordComponent component) {
+    MethodTypeDesc signature =
+        MethodTypeDesc.of(component.getType().describeConstable().orElseThrow());
+    List<CodeElement> code =
+        ClassFiles.findCode(component.getDeclaringRecord(), component.getName(), signature)
+            .orElse(List.of());
+    return !code.isEmpty()
+        && code.stream()
+            .allMatch(
+                element ->
+                    switch (element) {
+                      case FieldInstruction field ->
+                          field.opcode() == Opcode.GETFIELD
+                              && field.name().equalsString(component.getName());
+                      case InvokeInstruction call -> isCopyingCall(call);
+                      case Instruction other -> PLAIN_ACCESSOR_OPCODES.contains(other.opcode());
+                      default -> false;
+                    });
+  }
+
+  private static boolean isCopyingCall(InvokeInstruction call) {
+    return call.typeSymbol().parameterCount() == 1
+        && COPYING_METHODS.contains(call.owner().asInternalName() + "." + call.name());
+  }
+
   /** Returns whether the instruction at {@code index} gets the value of {@code slot}, or a copy. */
   private static boolean followsLoad(List<CodeElement> code, int index, int slot) {
     return switch (code.get(index - 1)) {
       case LoadInstruction load -> load.slot() == slot;
-      case InvokeInstruction call ->
-          call.typeSymbol().parameterCount() == 1
-              && COPYING_METHODS.contains(call.owner().asInternalName() + "." + call.name())
-              && followsLoad(code, index - 1, slot);
+      case InvokeInstruction call -> isCopyingCall(call) && followsLoad(code, index - 1, slot);
       case Instruction other ->
           other.opcode() == Opcode.CHECKCAST && followsLoad(code, index - 1, slot);
       default -> false;

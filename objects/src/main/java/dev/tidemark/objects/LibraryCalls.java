@@ -228,7 +228,7 @@ final class LibraryCalls {
     Type elementType = getTyped(0).getTypeArgument(0);
     if (ComponentExpressions.hasOverriddenEquals(elementType, new HashSet<>())) {
       throw new UntranslatableException(
-          "removes duplicates of %s, which is or contains a record that overrides equals"
+          "removes duplicates of %s, which is or contains a URI or a record that overrides equals"
               .formatted(elementType.getTypeName()));
     }
     translator.recordDuplicateRemoval();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import java.net.URI;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -66,6 +67,21 @@ class KeyTranslatorTest {
       return title == null ? "a" : title;
     }
   }
+
+  @StoredType(name = "Page")
+  record TaggedPage(int number, List<String> tags, List<String> authors) {
+    @Override
+    public List<String> tags() {
+      return tags.isEmpty() ? List.of("a") : tags;
+    }
+
+    @Override
+    public List<String> authors() {
+      return List.copyOf(authors);
+    }
+  }
+
+  record LinkList(List<URI> links) {}
 
   record Tag(String id, String label) {
     @Override
@@ -350,6 +366,33 @@ class KeyTranslatorTest {
     var index = Index.declareUnique("byTitle", Page.class, String.class, Page::title);
     assertThat(computeKeys(index, new OldPage(1))).containsExactly("6100");
     assertThat(computeKeys(index, new Page(1, "b"))).containsExactly("6200");
+  }
+
+  @Test
+  void absentCollectionHasNoDefaultIfItsAccessorMayReplaceIt() {
+    var byTag = Index.declareMultiValued("byTag", TaggedPage.class, String.class, TaggedPage::tags);
+    assertThatThrownBy(() -> computeKeys(byTag, new OldPage(1)))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("tags");
+    assertThat(computeKeys(byTag, new TaggedPage(1, List.of(), List.of())))
+        .containsExactly("61002101");
+
+    var byAuthor =
+        Index.declareMultiValued("byAuthor", TaggedPage.class, String.class, TaggedPage::authors);
+    assertThat(computeKeys(byAuthor, new OldPage(1))).isEmpty();
+  }
+
+  @Test
+  void removingDuplicatesOfUrisIsRefused() {
+    assertThatThrownBy(
+            () ->
+                Index.declareMultiValued(
+                    "byLink",
+                    LinkList.class,
+                    String.class,
+                    list -> list.links().stream().distinct().map(URI::toString).toList()))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("removes duplicates of java.net.URI");
   }
 
   @Test
