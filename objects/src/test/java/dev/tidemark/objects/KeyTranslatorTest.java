@@ -374,7 +374,7 @@ class KeyTranslatorTest {
     assertThatThrownBy(() -> computeKeys(byTag, new OldPage(1)))
         .isInstanceOf(SchemaException.class)
         .hasMessageContaining("tags");
-    assertThat(computeKeys(byTag, new TaggedPage(1, List.of(), List.of())))
+    assertThat(computeKeys(byTag, new TaggedPage(1, List.of("a"), List.of())))
         .containsExactly("61002101");
 
     var byAuthor =
