@@ -56,7 +56,9 @@ With `-Xmx2g` they saved 256 MiB in a million objects, in 8.4 s.
 
 For 25 s, six clients then repeated one of these each, some in two phases, beside three jobs that reserved 400,000 keys, four readers of an object of 30 MiB and an editor (one run, all
 on four cores of a busy machine). No server exited, and a full collection left at most 81 MiB. Each client saved at least one commit, and the longest edit took 0.84 s. The primary changed during the run, which
-failed one two-phase commit as not saved; the cause was not examined. `ConcurrentLargeCommitsTest` is a smaller form of this load.
+failed one two-phase commit as not saved. `ConcurrentLargeCommitsTest` is a smaller form of this load, and failed likewise in one of nine runs on shared CPUs.
+I had blamed an election after a long collection, but that run's longest pause was 230 ms. The primary had handed over because it applied entries too slowly, and `finish()`
+reports an attempt that a change of primary interrupts, since it may not change its commit ID. The test calls `finishWithRetry()`, and retries nothing itself.
 
 Half of the simulation's seeds now have heaps of 256 KiB or 2 MiB, in which votes go through files. They check the pool's peak, and that pool and spool end empty.
 

@@ -67,20 +67,18 @@ class ConcurrentLargeCommitsTest {
 
   /** Objects just above half a region of G1 take the most heap for their size. */
   private static long commitObjects(LocalCluster cluster, byte[] data, boolean twoPhase) {
-    try (TidemarkClient client = connectClient(cluster)) {
-      // Long collections can change the primary, after which a finish is not repeated by itself.
-      return client.run(
-          (Transaction transaction) -> {
-            transaction.setCacheAdmission(false);
-            for (int count = 0; count < 84; count++) {
-              transaction.create(data);
-            }
-            if (!twoPhase) {
-              return transaction.commit();
-            }
-            transaction.vote();
-            return transaction.finish();
-          });
+    try (TidemarkClient client = connectClient(cluster);
+        Transaction transaction = client.begin()) {
+      transaction.setCacheAdmission(false);
+      for (int count = 0; count < 84; count++) {
+        transaction.create(data);
+      }
+      if (!twoPhase) {
+        return transaction.commit();
+      }
+      transaction.vote();
+      // A busy primary may hand over, and finish() reports an interrupted attempt as not saved.
+      return transaction.finishWithRetry();
     }
   }
 
@@ -113,7 +111,6 @@ class ConcurrentLargeCommitsTest {
         .inMemoryCache()
         .cacheSizeBytes(16 * MIB)
         .commitTimeout(TIMEOUT)
-        .retryTimeout(TIMEOUT)
         .unavailableTimeout(TIMEOUT)
         .connect();
   }
