@@ -1,5 +1,6 @@
 package dev.tidemark.peers;
 
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import dev.tidemark.transport.socket.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -72,11 +73,15 @@ final class PeerServer implements AutoCloseable {
     }
   }
 
-  /** Returns the CPU time of the server and of its children that are still running. */
-  Duration getCpuTime() {
+  ProcessHandle getProcess() {
+    return Objects.requireNonNull(process).toHandle();
+  }
+
+  /** Returns the usage of the server and of its children that are still running. */
+  ProcessUsage getUsage() {
     return listProcesses().stream()
-        .flatMap(each -> each.info().totalCpuDuration().stream())
-        .reduce(Duration.ZERO, Duration::plus);
+        .map(ProcessUsage::read)
+        .reduce(ProcessUsage.ZERO, ProcessUsage::add);
   }
 
   @Override

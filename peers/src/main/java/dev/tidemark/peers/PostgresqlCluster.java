@@ -1,14 +1,16 @@
 package dev.tidemark.peers;
 
+import dev.tidemark.benchmark.driver.ProcessUsage;
+import dev.tidemark.benchmark.setup.PageCacheLimit;
 import dev.tidemark.benchmark.setup.WorkDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +43,23 @@ final class PostgresqlCluster implements AutoCloseable {
           "autovacuum_naptime=10s",
           "autovacuum_vacuum_cost_limit=2000");
 
+  /** A million articles take 20 GB, so this is half of a cold server's caches. */
+  private static final String COLD_SETTING = "shared_buffers=1GB";
+
   private final WorkDirectory work;
+  private final boolean cold;
   private final Map<String, String> overrides;
   private final @Nullable Path preloadedLibrary;
   private final List<PeerServer> servers = new ArrayList<>();
+  private final List<PageCacheLimit> pageCacheLimits = new ArrayList<>();
 
   PostgresqlCluster(
-      WorkDirectory work, Map<String, String> overrides, @Nullable Path preloadedLibrary) {
+      WorkDirectory work,
+      boolean cold,
+      Map<String, String> overrides,
+      @Nullable Path preloadedLibrary) {
     this.work = work;
+    this.cold = cold;
     this.overrides = overrides;
     this.preloadedLibrary = preloadedLibrary;
   }
@@ -129,8 +140,25 @@ final class PostgresqlCluster implements AutoCloseable {
             .replace("STANDBY_COUNT", Integer.toString(standbyCount)));
   }
 
-  List<Duration> getCpuTimes() {
-    return servers.stream().map(PeerServer::getCpuTime).toList();
+  /** Limits the buffers and page cache of each cold server to a tenth of the database. */
+  void limitCaches(Consumer<String> log) {
+    if (!cold) {
+      return;
+    }
+    try (PublishingConnection primary = new PublishingConnection(servers.getFirst().getPort())) {
+      long pageCacheBytes =
+          PageCacheLimit.computePageCacheBytes(
+              primary.queryLong("SELECT pg_database_size('postgres')"),
+              primary.queryLong("SELECT pg_size_bytes(current_setting('shared_buffers'))"),
+              log);
+      pageCacheLimits.forEach(limit -> limit.enforce(pageCacheBytes));
+    } catch (SQLException e) {
+      throw new IllegalStateException("Cannot read the size of the database", e);
+    }
+  }
+
+  List<ProcessUsage> getUsage() {
+    return servers.stream().map(PeerServer::getUsage).toList();
   }
 
   @Override
@@ -154,8 +182,14 @@ final class PostgresqlCluster implements AutoCloseable {
     String port = Integer.toString(server.getPort());
     command.addAll(List.of("postgres", "-D", "data", "-p", port));
     DEFAULT_SETTINGS.forEach(setting -> command.add("--" + setting));
+    if (cold) {
+      command.add("--" + COLD_SETTING);
+    }
     command.addAll(arguments);
     overrides.forEach((key, value) -> command.add("--" + key + "=" + value));
     server.startServer(command, List.of("pg_isready", "-h", "127.0.0.1", "-p", port));
+    if (cold) {
+      pageCacheLimits.add(work.createPageCacheLimit(server.getProcess()));
+    }
   }
 }

@@ -2,12 +2,12 @@ package dev.tidemark.peers;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,8 +101,8 @@ final class PostgresqlDriver implements Driver {
   }
 
   @Override
-  public List<Duration> getServerCpuTimes() {
-    return List.of(server.getCpuTime());
+  public List<ProcessUsage> getServerUsage() {
+    return List.of(server.getUsage());
   }
 
   private void releaseSession(PostgresqlSession session) {
@@ -131,7 +131,7 @@ final class PostgresqlDriver implements Driver {
 
     @Override
     public CacheCounts getCacheCounts() {
-      return new CacheCounts(0, 0, 0);
+      return CacheCounts.ZERO;
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +55,11 @@ final class PublishingPeerCommand implements Callable<Integer> {
   @Option(names = "--preload", paramLabel = "LIBRARY", description = "The servers' LD_PRELOAD.")
   private @Nullable Path preloadedLibrary;
 
+  @Option(
+      names = "--cold",
+      description = "Limit each server's buffers and page cache to a tenth of its data.")
+  private boolean cold;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -67,12 +73,13 @@ final class PublishingPeerCommand implements Callable<Integer> {
         new PostgresqlPublishingDriver.PoolSizes(
             poolSizes.get(0), poolSizes.get(1), poolSizes.get(2), poolSizes.get(3));
     try (WorkDirectory work = new WorkDirectory(null);
-        PostgresqlCluster cluster = new PostgresqlCluster(work, settings, preloadedLibrary);
+        PostgresqlCluster cluster = new PostgresqlCluster(work, cold, settings, preloadedLibrary);
         PublishingDriver driver =
             new PostgresqlPublishingDriver(
                 cluster, serverCount - 1, benchmark.getClientCount(), sizes)) {
+      Consumer<String> log = Options.createLog(spec);
       PublishingReport report =
-          benchmark.run(driver, cluster::getCpuTimes, Options.createLog(spec));
+          benchmark.run(driver, cluster::getUsage, () -> cluster.limitCaches(log), log);
       output.printResult(report, report::formatText);
       return Options.getExitCode(!report.check().isClean());
     }

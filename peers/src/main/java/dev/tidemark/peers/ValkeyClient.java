@@ -76,7 +76,7 @@ final class ValkeyClient extends PeerClient {
   @Override
   public CacheCounts getCacheCounts() {
     CacheStats statistics = cache.synchronous().stats();
-    return new CacheCounts(statistics.hitCount(), statistics.missCount(), 0);
+    return new CacheCounts(statistics.hitCount(), statistics.missCount(), 0, 0);
   }
 
   @Override

@@ -2,13 +2,13 @@ package dev.tidemark.peers;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.codec.ByteArrayCodec;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ final class ValkeyDriver implements Driver {
   }
 
   @Override
-  public List<Duration> getServerCpuTimes() {
-    return List.of(server.getCpuTime());
+  public List<ProcessUsage> getServerUsage() {
+    return List.of(server.getUsage());
   }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.publishing.AppendsCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
@@ -13,9 +12,8 @@ import dev.tidemark.benchmark.scenario.OverloadCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;
 import dev.tidemark.benchmark.scenario.RollingRestartCommand;
 import dev.tidemark.benchmark.scenario.SlowClientCommand;
-import dev.tidemark.benchmark.setup.ClusterOptions;
-import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.ServerOptions;
 import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
@@ -57,19 +55,6 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin private Benchmark benchmark;
 
   @Option(
-      names = "--servers",
-      paramLabel = "HOST:PORT,...",
-      description = "Use this cluster instead of starting one.")
-  private @Nullable String servers;
-
-  @Option(
-      names = "--certificates",
-      paramLabel = "DIRECTORY",
-      defaultValue = "${env:TIDEMARK_CERTIFICATES}",
-      description = "The TLS files for --servers. Default: TIDEMARK_CERTIFICATES, or no TLS.")
-  private @Nullable Path certificates;
-
-  @Option(
       names = "--directory",
       paramLabel = "DIRECTORY",
       description =
@@ -82,30 +67,24 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Where the histories and raw figures go. Default: record in --directory.")
   private @Nullable Path recordDirectory;
 
-  @Mixin private ClusterOptions cluster;
+  @Mixin private ServerOptions serverOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     benchmark.validateOptions();
-    cluster.validateOptions();
+    serverOptions.validateOptions(directory == null);
     Options.require(
         !benchmark.isPartial()
-            || (servers != null && (directory != null || recordDirectory != null)),
+            || (serverOptions.isExternal() && (directory != null || recordDirectory != null)),
         "--part-count needs --servers, and --directory or --record-directory");
-    Options.require(
-        !cluster.hasDelay() || (servers == null && directory == null),
-        "--round-trip needs a temporary cluster; omit --servers and --directory");
     Consumer<String> log = Options.createLog(spec);
     try (WorkDirectory work = new WorkDirectory(directory)) {
-      Path caches = work.resolve("caches");
-      Driver driver =
-          servers != null
-              ? Drivers.createForServers(servers, certificates, caches)
-              : Drivers.createForCluster(work.startCluster(cluster::configure), caches);
       BenchmarkReport report =
           benchmark.run(
-              driver, Objects.requireNonNullElse(recordDirectory, work.resolve("record")), log);
+              serverOptions.openServers(work, log),
+              Objects.requireNonNullElse(recordDirectory, work.resolve("record")),
+              log);
       output.printResult(report, report::formatText);
       if (report.hasViolation()) {
         work.preserve(log);

@@ -12,6 +12,7 @@ import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.setup.LoadOptions;
 import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.ServerOptions.Servers;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
@@ -135,15 +136,16 @@ public final class Benchmark {
   }
 
   /** Runs the benchmark, and replaces this part's earlier record in {@code recordDirectory}. */
-  public BenchmarkReport run(Driver driver, Path recordDirectory, Consumer<String> log)
+  public BenchmarkReport run(Servers servers, Path recordDirectory, Consumer<String> log)
       throws IOException, InterruptedException {
+    Driver driver = servers.driver();
     Path partDirectory = recordDirectory.resolve("part-" + partIndex);
     FileTrees.deleteTree(partDirectory);
     Dataset dataset;
     List<Measurement> measurements;
     try (HistoryRecorder recorder = new HistoryRecorder(partDirectory, false)) {
       dataset = prepareDataset(driver, recorder, log);
-      measurements = populateOnly ? List.of() : offerLoad(driver, recorder, dataset, log);
+      measurements = populateOnly ? List.of() : offerLoad(servers, recorder, dataset, log);
     }
     Files.write(
         partDirectory.resolve(PartResult.FILE_NAME),
@@ -178,8 +180,9 @@ public final class Benchmark {
   }
 
   private List<Measurement> offerLoad(
-      Driver driver, HistoryRecorder recorder, Dataset dataset, Consumer<String> log)
+      Servers servers, HistoryRecorder recorder, Dataset dataset, Consumer<String> log)
       throws InterruptedException {
+    Driver driver = servers.driver();
     long databaseBytes = dataset.computeTotalBytes();
     long capacityBytes =
         cacheBytes != null ? cacheBytes : Fleet.getDefaultCacheBytes(databaseBytes);
@@ -193,6 +196,7 @@ public final class Benchmark {
     try (Fleet fleet =
         new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes)) {
       fleet.warmCaches(workload, load.getSeed(), log);
+      servers.cacheLimiter().run();
       awaitStartTime(log);
       LoadGenerator generator =
           new LoadGenerator(
@@ -206,7 +210,9 @@ public final class Benchmark {
             generator.run(
                 scale, load.getDuration(), line -> log.accept("scale " + scale + " " + line));
         measurements.add(measurement);
-        if (!keepGoing && !isPartial() && !StepReport.of(measurement).withinLimits()) {
+        StepReport step = StepReport.of(measurement);
+        log.accept(step.formatSummary());
+        if (!keepGoing && !isPartial() && !step.withinLimits()) {
           break;
         }
       }

@@ -79,8 +79,7 @@ public final class DemoCommand implements Callable<Integer> {
           PublishingWorkload workload =
               new PublishingWorkload(publishers, new Corpus(ARTICLE_COUNT, SEED), log)) {
         LoadGenerator generator =
-            new LoadGenerator(
-                driver::getServerCpuTimes, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
+            new LoadGenerator(driver::getServerUsage, workload, CLIENT_COUNT, MAX_IN_FLIGHT, SEED);
         generator.run(scale / 2, duration, line -> log.accept("warm-up " + line));
         steady = generator.run(scale, duration, log);
         CompletableFuture<Void> kill =

@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.driver;
 
-import java.time.Duration;
 import java.util.List;
 
 /** A database under test. Implement it to run the benchmark's workloads against another system. */
@@ -16,8 +15,8 @@ public interface Driver {
     return true;
   }
 
-  /** Returns the CPU time that each server has used so far, or an empty list if unknown. */
-  default List<Duration> getServerCpuTimes() {
+  /** Returns what each server has used so far, or an empty list if unknown. */
+  default List<ProcessUsage> getServerUsage() {
     return List.of();
   }
 }

@@ -8,8 +8,21 @@ import java.util.function.Consumer;
  * new snapshot; an earlier run then is definitely not saved.
  */
 public interface DriverClient extends AutoCloseable {
-  /** Counters since the client connected. A fault is a cached version that proved to be wrong. */
-  record CacheCounts(long hitCount, long missCount, long faultCount) {}
+  /**
+   * Counters since the client connected. A fault is a cached version that proved to be wrong.
+   * {@code roundTripCount} counts read requests and commit attempts, or is 0 if unknown.
+   */
+  record CacheCounts(long hitCount, long missCount, long faultCount, long roundTripCount) {
+    public static final CacheCounts ZERO = new CacheCounts(0, 0, 0, 0);
+
+    public CacheCounts add(CacheCounts other) {
+      return new CacheCounts(
+          hitCount + other.hitCount,
+          missCount + other.missCount,
+          faultCount + other.faultCount,
+          roundTripCount + other.roundTripCount);
+    }
+  }
 
   /** The transaction failed and is definitely not saved. */
   final class NotSavedException extends RuntimeException {

@@ -13,7 +13,6 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TidemarkDriver implements Driver {
   private final Function<String, TidemarkClientBuilder> builders;
   private final Path cacheDirectory;
-  private final Supplier<List<Duration>> serverCpuTimes;
+  private final Supplier<List<ProcessUsage>> serverUsage;
 
   /**
    * Creates a driver.
@@ -38,10 +37,10 @@ public final class TidemarkDriver implements Driver {
   public TidemarkDriver(
       Function<String, TidemarkClientBuilder> builders,
       Path cacheDirectory,
-      Supplier<List<Duration>> serverCpuTimes) {
+      Supplier<List<ProcessUsage>> serverUsage) {
     this.builders = builders;
     this.cacheDirectory = cacheDirectory;
-    this.serverCpuTimes = serverCpuTimes;
+    this.serverUsage = serverUsage;
   }
 
   @Override
@@ -60,9 +59,18 @@ public final class TidemarkDriver implements Driver {
     return ((Client) client).client();
   }
 
+  public static DriverClient.CacheCounts readCounts(TidemarkClient client) {
+    ClientStatistics statistics = client.getStatistics();
+    return new DriverClient.CacheCounts(
+        statistics.hitCount(),
+        statistics.missCount(),
+        statistics.cacheFaultCount(),
+        statistics.readRequestCount() + statistics.commitCount() + statistics.conflictCount());
+  }
+
   @Override
-  public List<Duration> getServerCpuTimes() {
-    return serverCpuTimes.get();
+  public List<ProcessUsage> getServerUsage() {
+    return serverUsage.get();
   }
 
   private record Client(TidemarkClient client) implements DriverClient {
@@ -126,9 +134,7 @@ public final class TidemarkDriver implements Driver {
 
     @Override
     public CacheCounts getCacheCounts() {
-      ClientStatistics statistics = client.getStatistics();
-      return new CacheCounts(
-          statistics.hitCount(), statistics.missCount(), statistics.cacheFaultCount());
+      return readCounts(client);
     }
 
     @Override

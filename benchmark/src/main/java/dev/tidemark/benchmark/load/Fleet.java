@@ -155,16 +155,9 @@ public final class Fleet implements FaultableClients, AutoCloseable {
   }
 
   DriverClient.CacheCounts sumCacheCounts() {
-    long hitCount = 0;
-    long missCount = 0;
-    long faultCount = 0;
-    for (int slot = 0; slot < getSize(); slot++) {
-      DriverClient.CacheCounts counts = getClient(slot).getDriverClient().getCacheCounts();
-      hitCount += counts.hitCount();
-      missCount += counts.missCount();
-      faultCount += counts.faultCount();
-    }
-    return new DriverClient.CacheCounts(hitCount, missCount, faultCount);
+    return IntStream.range(0, getSize())
+        .mapToObj(slot -> getClient(slot).getDriverClient().getCacheCounts())
+        .reduce(DriverClient.CacheCounts.ZERO, DriverClient.CacheCounts::add);
   }
 
   /** Resolves the unknown outcomes and disconnects. */

@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.load;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
 import java.time.Duration;
@@ -32,7 +33,7 @@ public final class LoadGenerator {
   private static final double MAX_RATE_PER_DISPATCHER = 50_000;
   private static final List<TransactionType> TYPES = List.of(TransactionType.values());
 
-  private final Supplier<List<Duration>> serverCpuTimes;
+  private final Supplier<List<ProcessUsage>> serverUsage;
   private final LoadTarget target;
   private final double[] clientWeights;
   private final double fleetShare;
@@ -55,7 +56,7 @@ public final class LoadGenerator {
       int maxInFlight,
       long seed) {
     this(
-        driver::getServerCpuTimes,
+        driver::getServerUsage,
         new PlannedLoad(fleet, workload, TransactionType::getRate),
         totalClientCount,
         maxInFlight,
@@ -64,12 +65,12 @@ public final class LoadGenerator {
 
   /** Creates a generator for any transactions. */
   public LoadGenerator(
-      Supplier<List<Duration>> serverCpuTimes,
+      Supplier<List<ProcessUsage>> serverUsage,
       LoadTarget target,
       int totalClientCount,
       int maxInFlight,
       long seed) {
-    this.serverCpuTimes = serverCpuTimes;
+    this.serverUsage = serverUsage;
     this.target = target;
     this.maxInFlight = maxInFlight;
     clientWeights =
@@ -90,7 +91,7 @@ public final class LoadGenerator {
         TYPES.stream().mapToDouble(type -> target.getRate(type, scale) * fleetShare).toArray();
     double totalRate = Arrays.stream(rates).sum();
     int dispatcherCount = (int) Math.ceil(totalRate / MAX_RATE_PER_DISPATCHER);
-    LoadMeter meter = new LoadMeter(serverCpuTimes, target);
+    LoadMeter meter = new LoadMeter(serverUsage, target);
     currentMeter = meter;
     long endNanos;
     try (VisibilityProbe probe =

@@ -1,10 +1,10 @@
 package dev.tidemark.benchmark.load;
 
 import dev.tidemark.benchmark.driver.DriverClient;
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import dev.tidemark.benchmark.load.Measurement.Counter;
 import dev.tidemark.benchmark.load.Measurement.Series;
 import dev.tidemark.benchmark.workload.TransactionType;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -28,15 +28,15 @@ final class LoadMeter {
   private static final int MAX_CAUSE_CHARS = 160;
   private static final int MAX_CAUSES = 500;
 
-  private final Supplier<List<Duration>> readServerCpuTimes;
+  private final Supplier<List<ProcessUsage>> readServerUsage;
   private final LoadTarget target;
   private final Map<Series, Recorder> recorders = new EnumMap<>(Series.class);
   private final Map<Series, Histogram> totals = new EnumMap<>(Series.class);
   private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
   private final Map<String, Long> failures = new ConcurrentHashMap<>();
   private final DriverClient.CacheCounts startCacheCounts;
-  private final List<Duration> startServerCpuTimes;
-  private final Duration startCpuTime = getOwnCpuTime();
+  private final List<ProcessUsage> startServerUsage;
+  private final ProcessUsage startOwnUsage = ProcessUsage.read(ProcessHandle.current());
   private final long startStealNanos = StealTime.readNanos();
   private final long startNanos;
   private final CommitGapMeter commitGaps;
@@ -45,8 +45,8 @@ final class LoadMeter {
   private long intervalStartLoads;
   private long intervalStartCommits;
 
-  LoadMeter(Supplier<List<Duration>> readServerCpuTimes, LoadTarget target) {
-    this.readServerCpuTimes = readServerCpuTimes;
+  LoadMeter(Supplier<List<ProcessUsage>> readServerUsage, LoadTarget target) {
+    this.readServerUsage = readServerUsage;
     this.target = target;
     for (Series series : Series.values()) {
       recorders.put(series, new Recorder(SIGNIFICANT_DIGITS));
@@ -56,7 +56,7 @@ final class LoadMeter {
       counters.put(counter, new LongAdder());
     }
     startCacheCounts = target.sumCacheCounts();
-    startServerCpuTimes = readServerCpuTimes.get();
+    startServerUsage = readServerUsage.get();
     startNanos = System.nanoTime();
     intervalStartNanos = startNanos;
     commitGaps = new CommitGapMeter(startNanos);
@@ -131,16 +131,21 @@ final class LoadMeter {
   Measurement finish(double scale, long endNanos) {
     commitGaps.recordCommit(endNanos);
     double cpuPeriodNanos = (double) (System.nanoTime() - startNanos);
-    List<Duration> serverCpuTimes = readServerCpuTimes.get();
+    List<ProcessUsage> serverUsage = readServerUsage.get();
     List<Double> serverCores = new ArrayList<>();
-    for (int index = 0; index < serverCpuTimes.size(); index++) {
-      Duration used = serverCpuTimes.get(index).minus(startServerCpuTimes.get(index));
-      serverCores.add(Math.max(0, used.toNanos() / cpuPeriodNanos));
+    for (int index = 0; index < serverUsage.size(); index++) {
+      ProcessUsage used = serverUsage.get(index).subtract(startServerUsage.get(index));
+      serverCores.add(used.cpuNanos() / cpuPeriodNanos);
+      getCounter(Counter.SERVER_DISK_READ_BYTES).add(used.diskReadBytes());
+      getCounter(Counter.SERVER_DISK_WRITTEN_BYTES).add(used.diskWrittenBytes());
     }
-    double clientCores = getOwnCpuTime().minus(startCpuTime).toNanos() / cpuPeriodNanos;
+    ProcessUsage ownUsage = ProcessUsage.read(ProcessHandle.current()).subtract(startOwnUsage);
+    getCounter(Counter.CLIENT_DISK_WRITTEN_BYTES).add(ownUsage.diskWrittenBytes());
     DriverClient.CacheCounts cacheCounts = target.sumCacheCounts();
     getCounter(Counter.CACHE_HITS).add(cacheCounts.hitCount() - startCacheCounts.hitCount());
     getCounter(Counter.CACHE_MISSES).add(cacheCounts.missCount() - startCacheCounts.missCount());
+    getCounter(Counter.ROUND_TRIPS)
+        .add(cacheCounts.roundTripCount() - startCacheCounts.roundTripCount());
     Map<Series, byte[]> histograms = new EnumMap<>(Series.class);
     totals.forEach(
         (series, total) -> {
@@ -156,7 +161,7 @@ final class LoadMeter {
         counts,
         new TreeMap<>(failures),
         commitGaps.takeLongestGapNanos() / 1e6,
-        clientCores,
+        ownUsage.cpuNanos() / cpuPeriodNanos,
         serverCores,
         (StealTime.readNanos() - startStealNanos) / cpuPeriodNanos);
   }
@@ -173,9 +178,5 @@ final class LoadMeter {
 
   private LongAdder getCounter(Counter counter) {
     return Objects.requireNonNull(counters.get(counter));
-  }
-
-  private static Duration getOwnCpuTime() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 }

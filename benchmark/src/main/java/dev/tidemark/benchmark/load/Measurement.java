@@ -52,7 +52,11 @@ public record Measurement(
     WRITTEN_OBJECTS,
     RETRIED_COMMITS,
     CACHE_HITS,
-    CACHE_MISSES
+    CACHE_MISSES,
+    ROUND_TRIPS,
+    SERVER_DISK_READ_BYTES,
+    SERVER_DISK_WRITTEN_BYTES,
+    CLIENT_DISK_WRITTEN_BYTES
   }
 
   public long getCount(Counter counter) {

@@ -36,11 +36,16 @@ public final class Population {
 
   /** Returns the database's dataset, or empty if it has none. */
   public static Optional<Dataset> findDataset(Driver driver) {
+    return findRoot(driver).map(Population::decodeDescriptor);
+  }
+
+  /** Returns the root object, which every database in use has. */
+  public static Optional<byte[]> findRoot(Driver driver) {
     AtomicReference<byte @Nullable []> root = new AtomicReference<>();
     try (DriverClient client = driver.connect("descriptor", Fleet.MIN_CACHE_BYTES)) {
       client.readLatest(snapshot -> root.set(snapshot.loadAll(new long[] {ROOT_OID}).getFirst()));
     }
-    return Optional.ofNullable(root.get()).map(Population::decodeDescriptor);
+    return Optional.ofNullable(root.get());
   }
 
   public static Dataset requireDataset(Driver driver) {

@@ -8,7 +8,6 @@ import dev.tidemark.benchmark.load.LoadTarget;
 import dev.tidemark.benchmark.load.ParallelTasks;
 import dev.tidemark.benchmark.load.Progress;
 import dev.tidemark.benchmark.load.Retries;
-import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.SnapshotTooOldException;
@@ -133,12 +132,9 @@ public final class ExamplePublisherDriver implements PublishingDriver, Faultable
 
   @Override
   public DriverClient.CacheCounts sumCacheCounts() {
-    List<ClientStatistics> statistics =
-        IntStream.range(0, getSize()).mapToObj(slot -> getClient(slot).getStatistics()).toList();
-    return new DriverClient.CacheCounts(
-        statistics.stream().mapToLong(ClientStatistics::hitCount).sum(),
-        statistics.stream().mapToLong(ClientStatistics::missCount).sum(),
-        statistics.stream().mapToLong(ClientStatistics::cacheFaultCount).sum());
+    return IntStream.range(0, getSize())
+        .mapToObj(slot -> TidemarkDriver.readCounts(getClient(slot)))
+        .reduce(DriverClient.CacheCounts.ZERO, DriverClient.CacheCounts::add);
   }
 
   @Override

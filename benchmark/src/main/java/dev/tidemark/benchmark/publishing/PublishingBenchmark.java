@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.publishing;
 
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
@@ -59,14 +60,18 @@ public final class PublishingBenchmark {
     return load.getClientCount();
   }
 
+  /** Calls {@code cacheLimiter} between the population and the warm-up. */
   public PublishingReport run(
-      PublishingDriver driver, Supplier<List<Duration>> serverCpuTimes, Consumer<String> log)
+      PublishingDriver driver,
+      Supplier<List<ProcessUsage>> serverUsage,
+      Runnable cacheLimiter,
+      Consumer<String> log)
       throws InterruptedException {
     try (PublishingWorkload workload =
         new PublishingWorkload(driver, new Corpus(articleCount, load.getSeed()), log)) {
+      cacheLimiter.run();
       LoadGenerator generator =
-          new LoadGenerator(
-              serverCpuTimes, workload, getClientCount(), MAX_IN_FLIGHT, load.getSeed());
+          new LoadGenerator(serverUsage, workload, getClientCount(), MAX_IN_FLIGHT, load.getSeed());
       runWarmUp(generator, load.getScales().getFirst(), load.getWarmUp(), log);
       List<StepReport> steps = new ArrayList<>();
       for (double scale : load.getScales()) {

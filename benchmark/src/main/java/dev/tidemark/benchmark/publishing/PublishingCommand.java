@@ -1,9 +1,8 @@
 package dev.tidemark.benchmark.publishing;
 
-import dev.tidemark.benchmark.driver.Driver;
-import dev.tidemark.benchmark.setup.ClusterOptions;
-import dev.tidemark.benchmark.setup.Drivers;
+import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.ServerOptions;
 import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.server.command.OutputOptions;
 import java.io.IOException;
@@ -17,29 +16,31 @@ import picocli.CommandLine.Spec;
 /** {@code tidemark bench publishing}. */
 @Command(
     name = "publishing",
-    description = "Run the example publisher on a temporary cluster, and check every answer.",
+    description = "Run the example publisher, and check every answer.",
     sortOptions = false)
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 public final class PublishingCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private PublishingBenchmark benchmark;
-  @Mixin private ClusterOptions clusterOptions;
+  @Mixin private ServerOptions serverOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     benchmark.validateOptions();
-    clusterOptions.validateOptions();
+    serverOptions.validateOptions(true);
     Consumer<String> log = Options.createLog(spec);
     try (WorkDirectory work = new WorkDirectory(null)) {
-      Driver servers =
-          Drivers.createForCluster(
-              work.startCluster(clusterOptions::configure), work.resolve("caches"));
+      ServerOptions.Servers servers = serverOptions.openServers(work, log);
+      Options.require(
+          Population.findRoot(servers.driver()).isEmpty(),
+          "The database of --servers has a root object; use an empty one");
       PublishingReport report;
       try (PublishingDriver driver =
-          new ExamplePublisherDriver(servers, benchmark.getClientCount())) {
-        report = benchmark.run(driver, servers::getServerCpuTimes, log);
+          new ExamplePublisherDriver(servers.driver(), benchmark.getClientCount())) {
+        report =
+            benchmark.run(driver, servers.driver()::getServerUsage, servers.cacheLimiter(), log);
       }
       output.printResult(report, report::formatText);
       if (!report.check().isClean()) {

@@ -80,7 +80,7 @@ public interface PublishingDriver extends AutoCloseable {
   }
 
   default DriverClient.CacheCounts sumCacheCounts() {
-    return new DriverClient.CacheCounts(0, 0, 0);
+    return DriverClient.CacheCounts.ZERO;
   }
 
   /** See {@link LoadTarget#startTransaction}. */

@@ -31,6 +31,7 @@ public record StepReport(
     double clientCores,
     List<Double> serverCores,
     double stealCores,
+    Cost costPerTransaction,
     Map<String, Long> failures,
     List<Limit> limits,
     boolean withinLimits) {
@@ -53,6 +54,39 @@ public record StepReport(
           histogram.getValueAtPercentile(99) / divisor,
           histogram.getValueAtPercentile(99.9) / divisor,
           histogram.getMaxValue() / divisor);
+    }
+  }
+
+  /** Means over the successful transactions, of all servers together. 0 means unknown. */
+  public record Cost(
+      double clientCpuMicros,
+      double serverCpuMicros,
+      double roundTrips,
+      double serverDiskReadBytes,
+      double serverDiskWrittenBytes,
+      double clientDiskWrittenBytes) {
+    static Cost of(Measurement measurement) {
+      double transactionCount = Math.max(1, measurement.getCount(Counter.TRANSACTIONS));
+      double microsPerCore = 1e6 * measurement.seconds() / transactionCount;
+      return new Cost(
+          microsPerCore * measurement.clientCores(),
+          microsPerCore * sumCores(measurement.serverCores()),
+          measurement.getCount(Counter.ROUND_TRIPS) / transactionCount,
+          measurement.getCount(Counter.SERVER_DISK_READ_BYTES) / transactionCount,
+          measurement.getCount(Counter.SERVER_DISK_WRITTEN_BYTES) / transactionCount,
+          measurement.getCount(Counter.CLIENT_DISK_WRITTEN_BYTES) / transactionCount);
+    }
+
+    String formatText() {
+      return String.format(
+          Locale.ROOT,
+          "per transaction: CPU %.0f + %.0f us, %sservers' disk %.1f KB read and %.1f written, clients' %.1f written",
+          clientCpuMicros,
+          serverCpuMicros,
+          roundTrips == 0 ? "" : String.format(Locale.ROOT, "%.2f round trips, ", roundTrips),
+          serverDiskReadBytes / 1e3,
+          serverDiskWrittenBytes / 1e3,
+          clientDiskWrittenBytes / 1e3);
     }
   }
 
@@ -103,6 +137,7 @@ public record StepReport(
         measurement.clientCores(),
         measurement.serverCores(),
         measurement.stealCores(),
+        Cost.of(measurement),
         measurement.failures(),
         limits,
         limits.stream().allMatch(Limit::held));
@@ -136,7 +171,7 @@ public record StepReport(
       for (int index = 0; index < serverCores.size(); index++) {
         out.format(", server-%d %.2f", index, serverCores.get(index));
       }
-      out.format("; steal time %.2f%n", stealCores);
+      out.format("; steal time %.2f%n  %s%n", stealCores, costPerTransaction.formatText());
       if (!failures.isEmpty()) {
         out.format(
             "  %,d failed; the most frequent causes:%n",
@@ -150,7 +185,7 @@ public record StepReport(
     return text.toString();
   }
 
-  /** Returns the limited figures, CPU use and verdict in one line. */
+  /** Returns the verdict, the limited figures and the costs in one line. */
   public String formatSummary() {
     StringJoiner figures = new StringJoiner(", ");
     for (Limit limit : limits) {
@@ -159,13 +194,14 @@ public record StepReport(
     }
     return String.format(
         Locale.ROOT,
-        "%sx %s: %s; cores %.1f + %.1f, steal %.1f",
+        "%sx %s: %s; cores %.1f + %.1f, steal %.1f; %s",
         scale,
         withinLimits ? "held" : "EXCEEDED",
         figures,
         clientCores,
-        serverCores.stream().mapToDouble(Double::doubleValue).sum(),
-        stealCores);
+        sumCores(serverCores),
+        stealCores,
+        costPerTransaction.formatText());
   }
 
   public String formatLimits() {
@@ -185,6 +221,10 @@ public record StepReport(
 
   private static Distribution getLatency(Measurement measurement, Series series) {
     return Distribution.of(measurement.decodeHistogram(series), 1e3);
+  }
+
+  private static double sumCores(List<Double> cores) {
+    return cores.stream().mapToDouble(Double::doubleValue).sum();
   }
 
   private static double getShare(long count, long otherCount) {

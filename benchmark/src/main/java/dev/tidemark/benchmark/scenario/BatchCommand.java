@@ -114,7 +114,7 @@ public final class BatchCommand extends ScenarioCommand {
             new PublishingWorkload(driver, new Corpus(articleCount, Testbed.SEED), log)) {
       LoadGenerator generator =
           new LoadGenerator(
-              servers::getServerCpuTimes,
+              servers::getServerUsage,
               workload,
               clientCount,
               PublishingBenchmark.MAX_IN_FLIGHT,

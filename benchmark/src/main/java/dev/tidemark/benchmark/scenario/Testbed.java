@@ -140,7 +140,7 @@ record Testbed(
     Driver servers = Drivers.createForCluster(cluster, cacheDirectory);
     return new RunningLoad(
         new LoadGenerator(
-            servers::getServerCpuTimes, load, load.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
+            servers::getServerUsage, load, load.getSize(), MAX_IN_FLIGHT, System.nanoTime()),
         scale,
         log);
   }

@@ -1,13 +1,13 @@
 package dev.tidemark.benchmark.setup;
 
 import dev.tidemark.benchmark.driver.Driver;
+import dev.tidemark.benchmark.driver.ProcessUsage;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.tls.Role;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +38,7 @@ public final class Drivers {
             cluster.getServerIndexes().stream()
                 .map(
                     index ->
-                        cluster
-                            .getProcess(index)
-                            .flatMap(process -> process.info().totalCpuDuration())
-                            .orElse(Duration.ZERO))
+                        cluster.getProcess(index).map(ProcessUsage::read).orElse(ProcessUsage.ZERO))
                 .toList());
   }
 }

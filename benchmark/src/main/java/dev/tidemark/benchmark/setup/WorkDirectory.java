@@ -6,6 +6,8 @@ import dev.tidemark.testkit.LocalClusterBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkDirectory implements AutoCloseable {
   private final Path path;
   private final Thread shutdownHook = new Thread(this::release);
+  private final List<PageCacheLimit> pageCacheLimits = new ArrayList<>();
   private boolean temporary;
   private @Nullable LocalCluster cluster;
 
@@ -45,6 +48,12 @@ public final class WorkDirectory implements AutoCloseable {
     return created;
   }
 
+  /** Prepares to limit a server's page cache. The server must end before this directory closes. */
+  public synchronized PageCacheLimit createPageCacheLimit(ProcessHandle server) {
+    pageCacheLimits.add(new PageCacheLimit(server));
+    return pageCacheLimits.getLast();
+  }
+
   /** Keeps the histories and server logs of a failed run, and says where they are. */
   public synchronized void preserve(Consumer<String> log) {
     temporary = false;
@@ -64,5 +73,6 @@ public final class WorkDirectory implements AutoCloseable {
     if (temporary) {
       FileTrees.deleteTree(path);
     }
+    pageCacheLimits.forEach(PageCacheLimit::close);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.benchmark.load.Population;
+import dev.tidemark.benchmark.publishing.PublishingReport;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.workload.Payloads;
@@ -83,6 +84,7 @@ final class BenchCommandTest {
             transaction.store(TidemarkClient.ROOT_OID, root);
           });
       assertThat(execute(servers, "--objects=1000")).isEqualTo(ExitCode.USAGE);
+      assertThat(execute("publishing", servers, "--articles=10")).isEqualTo(ExitCode.USAGE);
       try (var transaction = client.beginLatest()) {
         assertThat(transaction.load(TidemarkClient.ROOT_OID)).isEqualTo(root);
       }
@@ -98,9 +100,35 @@ final class BenchCommandTest {
             "--objects=5",
             "--duration=soon",
             "--part-count=2",
+            "--cold-heap=1MiB",
             "--server-count=2")) {
       assertThat(execute(option)).as(option).isEqualTo(ExitCode.USAGE);
     }
+  }
+
+  @Test
+  void refusesToLimitOrDelayRunningServers() {
+    assertThat(execute(servers, "--cold")).isEqualTo(ExitCode.USAGE);
+    assertThat(execute("publishing", servers, "--round-trip=1ms")).isEqualTo(ExitCode.USAGE);
+  }
+
+  @Test
+  void runsPublishingOnRunningServers() {
+    assertThat(
+            execute(
+                "publishing",
+                servers,
+                "--articles=100",
+                "--clients=2",
+                "--scale=0.02",
+                "--duration=1",
+                "--warm-up=0",
+                "--format=json"))
+        .isEqualTo(ExitCode.SUCCESS);
+    PublishingReport report =
+        Json.decode(output.toString().getBytes(StandardCharsets.UTF_8), PublishingReport.class);
+    assertThat(report.check().articleCount()).isGreaterThanOrEqualTo(100);
+    assertThat(report.steps().getFirst().costPerTransaction().roundTrips()).isPositive();
   }
 
   private void populate() {

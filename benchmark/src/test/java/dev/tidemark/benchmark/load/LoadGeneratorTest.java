@@ -42,7 +42,7 @@ class LoadGeneratorTest {
 
     @Override
     public DriverClient.CacheCounts sumCacheCounts() {
-      return new DriverClient.CacheCounts(0, 0, 0);
+      return DriverClient.CacheCounts.ZERO;
     }
 
     @Override
