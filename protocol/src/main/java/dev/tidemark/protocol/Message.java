@@ -191,6 +191,37 @@ public sealed interface Message {
   record Fetched(long publishedTid, List<Version> versions, byte @Nullable [] page)
       implements Bulk {}
 
+  /**
+   * Tells the server what the client reads (I8). The server may answer with {@link PopularOids},
+   * and may precede later {@link Invalidations} with a {@link Fetched} of request ID 0.
+   *
+   * @param oids a sample of the reads, in order; {@link #SEPARATOR} ends a chain of reads
+   * @param readCount the reads since the previous report, from which {@code oids} was sampled
+   * @param retentionBytes the cache space for popular objects
+   * @param preloadedBytes the size of the objects that were preloaded since the previous report,
+   *     with {@link #PRELOAD_OVERHEAD_BYTES} for each
+   * @param preloading whether earlier {@link PopularOids} are still being loaded
+   */
+  record ReadReport(
+      long[] oids, int readCount, long retentionBytes, int preloadedBytes, boolean preloading)
+      implements Bulk {
+    public static final long SEPARATOR = -1;
+    public static final int MAX_OIDS = 2048;
+
+    /** A load costs as much as sending this many more bytes. */
+    public static final int PRELOAD_OVERHEAD_BYTES = 4096;
+  }
+
+  /**
+   * Names objects that the client should preload and retain, the most valuable first. The server
+   * repeats each one about every {@link #REPEAT_SECONDS} while it stays popular.
+   *
+   * @param more whether the server has further OIDs for the client's next {@link ReadReport}
+   */
+  record PopularOids(long[] oids, boolean more) implements Bulk {
+    public static final int REPEAT_SECONDS = 64;
+  }
+
   /** A sample of cached versions, each with its envelope's checksum, or 0 for an absence. */
   record Audit(long snapshotTid, long[] oids, long[] startTids, int[] checksums)
       implements Message {}

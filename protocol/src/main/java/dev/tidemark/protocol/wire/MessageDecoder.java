@@ -130,6 +130,14 @@ final class MessageDecoder {
               in.getInt(),
               in.getInt());
       case FETCHED -> new Fetched(in.getLong(), decodeVersions(in), in.getNullableBytes());
+      case READ_REPORT ->
+          new Message.ReadReport(
+              in.getLongs(Message.ReadReport.MAX_OIDS),
+              in.getInt(),
+              in.getLong(),
+              in.getInt(),
+              in.getBoolean());
+      case POPULAR_OIDS -> new Message.PopularOids(in.getLongs(MAX_ELEMENTS), in.getBoolean());
       case AUDIT -> decodeAudit(in);
       case LIST_OIDS -> new ListOids(in.getLong(), in.getLong(), in.getLong());
       case OID_LIST -> new OidList(in.getLongs(MAX_ELEMENTS), in.getLong());

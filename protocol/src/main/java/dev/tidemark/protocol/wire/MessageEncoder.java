@@ -125,6 +125,15 @@ final class MessageEncoder {
               .putBoolean(m.last());
       case Message.Degraded _ -> out.putEnum(MessageType.DEGRADED);
       case KeepAlive _ -> out.putEnum(MessageType.KEEP_ALIVE);
+      case Message.ReadReport m ->
+          out.putEnum(MessageType.READ_REPORT)
+              .putLongs(m.oids())
+              .putInt(m.readCount())
+              .putLong(m.retentionBytes())
+              .putInt(m.preloadedBytes())
+              .putBoolean(m.preloading());
+      case Message.PopularOids m ->
+          out.putEnum(MessageType.POPULAR_OIDS).putLongs(m.oids()).putBoolean(m.more());
       case Audit m ->
           out.putEnum(MessageType.AUDIT)
               .putLong(m.snapshotTid())

@@ -137,6 +137,8 @@ public final class SampleMessages {
         new FindEpoch(1),
         new FoundEpoch(new UUID(1, 2)),
         new FoundEpoch(null),
+        new Message.ReadReport(new long[] {1, 2, -1}, 3, 4, 5, true),
+        new Message.PopularOids(new long[] {1, 2}, true),
         new Identity(
             ClusterIdentity.createInitial(new UUID(1, 2)),
             false,
