@@ -16,8 +16,8 @@
   </licenses>
 
   <modules>
-    <module>testing</module>
     <module>base</module>
+    <module>testing</module>
     <module>protocol</module>
     <module>transport</module>
     <module>tree</module>

@@ -20,9 +20,5 @@
       <version>3.7</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-testing</artifactId>
-    </dependency>
   </dependencies>
 </project>

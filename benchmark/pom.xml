@@ -40,6 +40,7 @@
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-testing</artifactId>
+      <scope>compile</scope>
     </dependency>
   </dependencies>
 

@@ -41,6 +41,7 @@
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-testing</artifactId>
+      <scope>compile</scope>
     </dependency>
   </dependencies>
 

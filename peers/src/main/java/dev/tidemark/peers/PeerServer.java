@@ -1,7 +1,7 @@
 package dev.tidemark.peers;
 
 import dev.tidemark.benchmark.driver.ProcessUsage;
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication;
 
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 

@@ -1,12 +1,12 @@
 package dev.tidemark.server;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.SegmentSettings;
 import dev.tidemark.storage.segment.StoreEnvironment;
+import dev.tidemark.testing.MemoryDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 

@@ -2,10 +2,10 @@ package dev.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.tidemark.testkit;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.directory.ClusterDirectory;
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

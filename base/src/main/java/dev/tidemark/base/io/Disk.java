@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Synchronous file system calls, so that the code above them also runs on a {@link MemoryDisk}. The
+ * Synchronous file system calls, so that the code above them also runs on a disk in memory. The
  * abstract methods are single system calls, whose effect on a directory is durable only after
  * {@link #syncDirectory}. The default methods compose them. Thread-safe.
  */

@@ -2,7 +2,7 @@ package dev.tidemark.benchmark.micro;
 
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.ReplicatedLog;
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;

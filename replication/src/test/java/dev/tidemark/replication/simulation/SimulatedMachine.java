@@ -2,11 +2,11 @@ package dev.tidemark.replication.simulation;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DiskFile;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.ReplicationEnvironment;
 import dev.tidemark.replication.microraft.store.HostTime;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;

@@ -3,7 +3,6 @@ package dev.tidemark.server.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.commit.LockStorage.StoredLocks;
 import dev.tidemark.server.commit.admission.FlowKey;
@@ -11,6 +10,7 @@ import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.PackedLocks;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.commit.spool.SpoolException;
+import dev.tidemark.testing.MemoryDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

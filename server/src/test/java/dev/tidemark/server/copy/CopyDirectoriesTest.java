@@ -3,7 +3,7 @@ package dev.tidemark.server.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidemark.base.io.MemoryDisk;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.replication.LogPosition;
@@ -17,6 +16,7 @@ import dev.tidemark.server.copy.CopySource.ExportedFile;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -9,7 +9,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.ServerConfig;
-import dev.tidemark.transport.socket.FreePorts;
+import dev.tidemark.testing.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

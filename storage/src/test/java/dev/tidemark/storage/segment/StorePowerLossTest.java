@@ -2,8 +2,8 @@ package dev.tidemark.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.storage.StoreModel;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;

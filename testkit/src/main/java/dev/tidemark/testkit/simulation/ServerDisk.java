@@ -1,10 +1,10 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.io.Disk;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.microraft.store.HostTime;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.server.context.DiskSpace;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

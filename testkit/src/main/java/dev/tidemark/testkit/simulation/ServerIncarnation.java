@@ -1,7 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.Invariant;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -20,6 +19,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.NodeMirroringStore;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package dev.tidemark.testkit.simulation;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.ReplicatedState;
@@ -12,6 +11,7 @@ import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.SegmentSettings;
 import dev.tidemark.storage.segment.StoreEnvironment;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

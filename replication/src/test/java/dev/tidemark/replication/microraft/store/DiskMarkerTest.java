@@ -3,8 +3,8 @@ package dev.tidemark.replication.microraft.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

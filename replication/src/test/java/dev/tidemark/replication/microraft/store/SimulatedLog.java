@@ -2,11 +2,11 @@ package dev.tidemark.replication.microraft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.base.io.MemoryDisk;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

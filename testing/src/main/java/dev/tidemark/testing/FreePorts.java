@@ -1,4 +1,4 @@
-package dev.tidemark.transport.socket;
+package dev.tidemark.testing;
 
 import java.io.IOException;
 import java.net.DatagramSocket;

@@ -1,5 +1,7 @@
-package dev.tidemark.base.io;
+package dev.tidemark.testing;
 
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;

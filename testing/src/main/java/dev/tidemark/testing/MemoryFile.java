@@ -1,4 +1,4 @@
-package dev.tidemark.base.io;
+package dev.tidemark.testing;
 
 import static dev.tidemark.base.io.Disk.SECTOR_BYTES;
 
