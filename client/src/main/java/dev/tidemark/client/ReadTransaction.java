@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -65,6 +66,22 @@ public interface ReadTransaction extends AutoCloseable {
    * Like {@link #getStartTid}, but never waits for a load: it returns 0 if the object is uncached.
    */
   long findCachedStartTid(long oid);
+
+  /**
+   * Opens up to {@code maxBytes} of a blob, from {@code offset} on. The stream loads only the
+   * chunks of that range, past the cache, and holds at most 4 MiB of them. It stays readable after
+   * this transaction ends. Its reads throw the exceptions of a load, and can then be repeated.
+   *
+   * @throws IllegalArgumentException if the object is no blob, or {@code offset} exceeds its size
+   */
+  InputStream openBlob(long oid, long offset, long maxBytes);
+
+  default InputStream openBlob(long oid) {
+    return openBlob(oid, 0, Long.MAX_VALUE);
+  }
+
+  /** Returns the number of bytes of a blob, without loading a chunk. */
+  long getBlobSize(long oid);
 
   /** Returns whether the object exists. It counts as a read. */
   boolean exists(long oid);

@@ -3,6 +3,8 @@ package dev.tidemark.client;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.OidGaps;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -102,6 +104,22 @@ public interface TidemarkClient extends AutoCloseable {
    * #run}. Returns nothing if it did not vote, only created objects, or reservations are off.
    */
   Optional<Reservation> reserve(Transaction conflicted);
+
+  /** Starts the upload of a blob, for {@link Transaction#createBlob}. Close it after the commit. */
+  BlobUpload startBlobUpload();
+
+  /** Uploads the rest of {@code content}, without closing it; see {@link #startBlobUpload}. */
+  default BlobUpload uploadBlob(InputStream content) throws IOException {
+    BlobUpload upload = startBlobUpload();
+    try {
+      content.transferTo(upload.getOutputStream());
+      upload.getOutputStream().close();
+      return upload;
+    } catch (Throwable e) {
+      upload.close();
+      throw e;
+    }
+  }
 
   /** Returns the watermark: the TID up to which this client has applied every invalidation. */
   long getLastTid();

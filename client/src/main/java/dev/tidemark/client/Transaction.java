@@ -30,6 +30,14 @@ public interface Transaction extends ReadTransaction {
     return create(oid, data, References.fromArguments(referencedOids));
   }
 
+  /**
+   * Creates an immutable blob from {@code upload}, whose stream it closes, and returns its OID. If
+   * the commit fails, another transaction can pass the same upload. If the upload has expired, the
+   * commit throws a {@link StaleVersionException}. {@link #delete} deletes a blob, and leaves its
+   * chunks to garbage collection.
+   */
+  long createBlob(BlobUpload upload);
+
   /** Same as {@link TidemarkClient#allocateOids}. */
   long allocateOids(int count);
 

@@ -33,6 +33,7 @@ final class ObjectCodec {
           ObjectSnapshot.Roots.class,
           PersistentCounter.Directory.class,
           PersistentCounter.Cell.class,
+          PersistentBlob.Manifest.class,
           StoredCollection.class,
           Node.class);
 

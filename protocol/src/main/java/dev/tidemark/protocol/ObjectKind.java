@@ -22,7 +22,13 @@ public enum ObjectKind {
    */
   PROTECTED,
   /** A {@link #PROTECTED} object that also protects the map whose root has the next OID. */
-  MAP_DESCRIPTOR;
+  MAP_DESCRIPTOR,
+  /** An immutable {@link BlobManifest}. */
+  BLOB,
+  /** An immutable part of a blob's bytes. It has no references. */
+  BLOB_CHUNK,
+  /** An {@link UploadManifest}. */
+  BLOB_UPLOAD;
 
   private static final ObjectKind[] KINDS = values();
 
@@ -35,7 +41,11 @@ public enum ObjectKind {
 
   /** Returns whether clients write it as a whole, which they cannot do with a node. */
   public boolean isObject() {
-    return this == PLAIN || isProtected();
+    return this == PLAIN || isProtected() || isBlobPart();
+  }
+
+  public boolean isBlobPart() {
+    return this == BLOB || this == BLOB_CHUNK || this == BLOB_UPLOAD;
   }
 
   public boolean isProtected() {

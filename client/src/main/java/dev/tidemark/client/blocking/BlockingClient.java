@@ -1,5 +1,6 @@
 package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.CommitDetails;
@@ -115,6 +116,11 @@ public final class BlockingClient implements TidemarkClient {
     return options.reservations() && plan.getLockCount() > 0
         ? Optional.of(new BlockingReservation(plan, this::begin))
         : Optional.empty();
+  }
+
+  @Override
+  public BlobUpload startBlobUpload() {
+    return new BlockingBlobUpload(core, options.retryTimeout());
   }
 
   @Override

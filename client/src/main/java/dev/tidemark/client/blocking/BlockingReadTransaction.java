@@ -19,6 +19,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.MapQuery;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -148,6 +149,18 @@ class BlockingReadTransaction implements ReadTransaction {
       }
       return startTid == Snapshot.MISS ? 0 : startTid;
     }
+  }
+
+  @Override
+  public InputStream openBlob(long oid, long offset, long maxBytes) {
+    ObjectVersion version = loadVersions(oid).getFirst();
+    return BlobInputStream.openRange(core, snapshot.getPoint(), version, offset, maxBytes);
+  }
+
+  @Override
+  public long getBlobSize(long oid) {
+    return BlobInputStream.decodeManifest(loadVersions(oid).getFirst(), getSnapshotTid())
+        .sizeBytes();
   }
 
   @Override

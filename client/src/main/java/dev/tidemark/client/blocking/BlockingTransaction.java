@@ -1,5 +1,6 @@
 package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.CallScope;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
@@ -66,6 +67,16 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
     try (var _ = enterCall()) {
       snapshot.write(oid, Write.CREATE, encode(data, references));
       return this;
+    }
+  }
+
+  @Override
+  public long createBlob(BlobUpload upload) {
+    try (var _ = enterCall()) {
+      snapshot.checkWritable();
+      long oid = allocateOids(1);
+      snapshot.write(oid, Write.CREATE, ((BlockingBlobUpload) upload).transferChunks(this));
+      return oid;
     }
   }
 

@@ -66,6 +66,10 @@ public sealed class Snapshot permits WritableSnapshot {
     return point.tid();
   }
 
+  public final SnapshotPoint getPoint() {
+    return point;
+  }
+
   public final UUID getClusterId() {
     return point.generation().getCluster().clusterId();
   }

@@ -248,7 +248,7 @@ final class Importer {
     References references = object.referencesComplete() ? References.of(oids) : References.UNKNOWN;
     ObjectKind kind =
         isProtectedNode(data, oids) ? ObjectKind.PROTECTED : ObjectKind.fromCode(object.kind());
-    if (kind.isProtected()) {
+    if (kind != ObjectKind.PLAIN) {
       transaction.runProtectedWrites(
           kind, () -> transaction.create(object.oid(), data, references));
     } else {

@@ -87,6 +87,12 @@ final class VoteValidation {
       ObjectKind kind = store.getCurrentKind(write.oid());
       if (kind.isProtected() && !isProtectedWrite(write.oid())) {
         refusal = createProtectionRefusal(write.oid());
+      } else if (kind.isBlobPart() && kind != ObjectKind.BLOB_UPLOAD && write.envelope() != null) {
+        refusal =
+            new Refused(
+                ErrorCode.INVALID_REQUEST,
+                "Object %s is a blob or a chunk of one, and cannot change. Create another blob"
+                    .formatted(write.oid()));
       } else if (!kind.isObject()) {
         refusal =
             new Refused(
