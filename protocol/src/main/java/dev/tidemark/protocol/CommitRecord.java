@@ -40,6 +40,12 @@ public final class CommitRecord {
     ADDED_REFERENCES(5),
     /** {@code micros:8}. */
     CLIENT_TIME(6),
+    /** UTF-8: the common name in the certificate of the client. */
+    WRITER(7),
+    /** {@code tidDelta:varint ...}. */
+    UNDONE_TIDS(8),
+    /** An encoded {@code WriteSet}. Only a commit that writes a map has it. */
+    WRITE_SET(9),
     /** {@code oidDelta:varint ...}. */
     UNCACHED_NODES(16);
 
@@ -100,6 +106,26 @@ public final class CommitRecord {
     return EMPTY.bytes;
   }
 
+  /** Returns a record with only {@code fields}. */
+  public CommitRecord selectFields(Field... fields) {
+    CommitRecord selected = EMPTY;
+    for (Field field : fields) {
+      selected = selected.withField(field, getField(field));
+    }
+    return selected;
+  }
+
+  /** Returns the fields that describe the commit, without those that list what it wrote. */
+  public CommitRecord selectDetails() {
+    return selectFields(
+        Field.TIME,
+        Field.CLIENT_NAME,
+        Field.WRITER,
+        Field.LABEL,
+        Field.METADATA,
+        Field.UNDONE_TIDS);
+  }
+
   public CommitRecord withTime(CommitTime time) {
     ByteBuffer value = ByteBuffer.allocate(MAX_TIME_BYTES);
     value.putLong(time.micros());
@@ -141,6 +167,24 @@ public final class CommitRecord {
 
   public String getClientName() {
     return new String(getField(Field.CLIENT_NAME), UTF_8);
+  }
+
+  public CommitRecord withWriter(String writer) {
+    return withField(Field.WRITER, writer.getBytes(UTF_8));
+  }
+
+  /** Returns the common name in the client's certificate, or an empty string without TLS. */
+  public String getWriter() {
+    return new String(getField(Field.WRITER), UTF_8);
+  }
+
+  /** Adds the commits that this one undoes, in strictly ascending order. */
+  public CommitRecord withUndoneTids(long[] tids) {
+    return withOids(Field.UNDONE_TIDS, tids);
+  }
+
+  public long[] getUndoneTids() {
+    return getOids(Field.UNDONE_TIDS);
   }
 
   public CommitRecord withLabel(String label) {

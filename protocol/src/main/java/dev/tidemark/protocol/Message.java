@@ -257,9 +257,20 @@ public sealed interface Message {
   /** Asks for what the client of the commit {@code tid} recorded with it. */
   record FindCommit(long tid) implements Message {}
 
-  /** Answers {@link FindCommit}. The other fields are empty unless {@code retained}. */
-  record FoundCommit(boolean retained, String clientName, String label, byte[] metadata)
-      implements Bulk {}
+  /** Answers {@link FindCommit} with its {@linkplain CommitRecord#selectDetails details}. */
+  record FoundCommit(boolean retained, CommitRecord record) implements Bulk {}
+
+  /** Asks for the first {@code maxCount} retained commits in {@code (afterTid, maxTid]}. */
+  record ListCommits(long afterTid, long maxTid, int maxCount, CommitFilter filter)
+      implements Message {}
+
+  /**
+   * Answers {@link ListCommits} for the commits in {@code (floorTid, lastTid]}. The server bounds
+   * its work, so {@code commits} may be empty while {@code lastTid} is below {@code maxTid}.
+   *
+   * @param floorTid above {@code afterTid} if the commits up to it are not retained
+   */
+  record CommitList(long floorTid, long lastTid, List<LoggedCommit> commits) implements Bulk {}
 
   // Commits.
 
@@ -280,7 +291,10 @@ public sealed interface Message {
    * @param clientName stored in the {@link CommitRecord}, as are {@code label} and {@code metadata}
    * @param reservationId the reservation that this vote consumes, or 0
    * @param batch whether it yields to other commits, and waits instead of being shed
+   * @param undoneTids the commits that it undoes, in strictly ascending order. Only if there is one
+   *     may it write deleted objects (U1)
    * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
+   * @param writer the common name in the client's certificate. The client's server sets it. Tagged
    */
   record Vote(
       CommitId commitId,
@@ -297,7 +311,9 @@ public sealed interface Message {
       long reservationId,
       boolean batch,
       boolean finish,
-      long clientMicros)
+      long[] undoneTids,
+      long clientMicros,
+      String writer)
       implements PrimaryRequest, Bulk {
     /** Creates a vote without protected writes. */
     public Vote(
@@ -329,7 +345,30 @@ public sealed interface Message {
           reservationId,
           false,
           finish,
-          clientMicros);
+          new long[0],
+          clientMicros,
+          "");
+    }
+
+    public Vote withWriter(String newWriter) {
+      return new Vote(
+          commitId,
+          snapshotTid,
+          writes,
+          checkedOids,
+          checkedTids,
+          addedReferences,
+          danglingAllowed,
+          protectedOids,
+          clientName,
+          label,
+          metadata,
+          reservationId,
+          batch,
+          finish,
+          undoneTids,
+          clientMicros,
+          newWriter);
     }
   }
 
@@ -414,6 +453,12 @@ public sealed interface Message {
       this(count, minimumOid, NO_CLIENT_ID);
     }
   }
+
+  /**
+   * Raises the horizon toward {@code horizonTid}, as far as open snapshots allow. Answered by
+   * {@link Done} with the resulting horizon.
+   */
+  record TrimHistory(long horizonTid) implements PrimaryRequest {}
 
   /**
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds

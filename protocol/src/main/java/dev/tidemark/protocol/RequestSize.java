@@ -72,7 +72,8 @@ public record RequestSize(
               vote.writes(),
               2L * vote.checkedOids().length
                   + vote.addedReferences().length
-                  + vote.protectedOids().length,
+                  + vote.protectedOids().length
+                  + vote.undoneTids().length,
               vote.metadata().length);
       case Reserve reserve -> measure(reserve.mapWrites(), reserve.getOidCount(), 0);
       default -> EMPTY;

@@ -139,7 +139,6 @@ public final class ServerCore {
                 environment.store(),
                 environment.changeLog(),
                 state,
-                evaluator.getOverwrites(),
                 scheduler,
                 loadExecutor,
                 catchUpExecutor,

@@ -20,7 +20,6 @@ import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
@@ -46,7 +45,7 @@ class CommitAdmissionTest {
   private static final long ROOT_OID = 1;
   private static final long[] NO_OIDS = {};
 
-  private final ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
+  private ScriptedServer server = new ScriptedServer(16 * MIB, MIB);
   private final ScriptedServer.Client client = server.connect();
 
   @AfterEach
@@ -444,14 +443,14 @@ class CommitAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 68, message = "an addition from before the restart")
   void additionsDoNotConflictAcrossARestartOfThePrimary() {
     createMap(0);
     Write addition = createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1));
     Vote earlier = client.createCommit(addition);
     client.commit(addition);
 
-    Message reply = server.createRestarted().connect().call(earlier);
+    server = server.createRestarted();
+    Message reply = server.connect().call(earlier);
 
     assertThat(reply)
         .as("an addition from before the restart")

@@ -96,7 +96,8 @@ final class ScriptedServer {
         ReplicatedState.createEmpty(new UUID(1, 2)),
         1,
         new ArrayList<>(List.of(SELF)),
-        objects);
+        objects,
+        TestStores.openChangeLog(0));
   }
 
   private ScriptedServer(
@@ -105,13 +106,14 @@ final class ScriptedServer {
       ReplicatedState checkpoint,
       long term,
       List<Member> members,
-      ObjectStore objects) {
+      ObjectStore objects,
+      ChangeLog changeLog) {
     this.objects = objects;
     this.heapBytes = heapBytes;
     store = new NodeCachingStore(objects);
     this.members = members;
     this.term = term;
-    changeLog = TestStores.openChangeLog(checkpoint.getLastTid());
+    this.changeLog = changeLog;
     ServerEnvironment environment =
         new ServerEnvironment(
             0,
@@ -171,22 +173,25 @@ final class ScriptedServer {
 
   /** Returns another server that starts from this one's state, which must have no commits. */
   ScriptedServer createNextPrimary() {
-    return createFromCheckpoint(TestStores.openStore());
+    return createFromCheckpoint(
+        TestStores.openStore(), TestStores.openChangeLog(core.getState().getLastTid()));
   }
 
-  /** Returns this server after a restart with its store. This object must not be used again. */
+  /** Returns this server after a restart with its files. This object must not be used again. */
   ScriptedServer createRestarted() {
-    return createFromCheckpoint(objects);
+    return createFromCheckpoint(objects, changeLog);
   }
 
-  private ScriptedServer createFromCheckpoint(ObjectStore initialObjects) {
+  private ScriptedServer createFromCheckpoint(
+      ObjectStore initialObjects, ChangeLog initialChangeLog) {
     return new ScriptedServer(
         ServerSettings.DEFAULTS.heapBytes(),
         ServerSettings.DEFAULTS.changeTailBytes(),
         CheckpointCodec.decode(CheckpointCodec.encode(core.getState())),
         term + 1,
         members,
-        initialObjects);
+        initialObjects,
+        initialChangeLog);
   }
 
   void submitBarrier(Message.Barrier barrier) {

@@ -22,6 +22,11 @@ public interface Connection {
   /** Returns the role in the remote certificate, or {@code SERVER} without TLS. */
   Role getRemoteRole();
 
+  /** Returns the common name in the remote certificate, or an empty string without TLS. */
+  default String getRemoteName() {
+    return "";
+  }
+
   /** Buffers a message until {@link #flush}. Does nothing on a closed connection. */
   void send(long requestId, Message message);
 

@@ -28,6 +28,11 @@ public abstract class ForwardingConnection implements Connection {
   }
 
   @Override
+  public String getRemoteName() {
+    return getDelegate().getRemoteName();
+  }
+
+  @Override
   public void send(long requestId, Message message) {
     getDelegate().send(requestId, message);
   }

@@ -198,7 +198,7 @@ public final class BlockingClient implements TidemarkClient {
             tid > core.getWatermark() ? core.chooseLatestSnapshot() : core.chooseSnapshot());
     FoundCommit found = Futures.await(core.findCommit(point.generation(), tid));
     return found.retained()
-        ? Optional.of(new CommitDetails(tid, found.clientName(), found.label(), found.metadata()))
+        ? Optional.of(CommitDetails.fromRecord(tid, found.record()))
         : Optional.empty();
   }
 

@@ -40,6 +40,7 @@ public record CommitRequest(
     String clientName,
     String label,
     byte[] metadata,
+    long[] undoneTids,
     long reservationId,
     boolean batch,
     boolean cacheAdmission) {
@@ -123,7 +124,9 @@ public record CommitRequest(
         reservationId,
         batch,
         finish,
-        clientMicros);
+        undoneTids,
+        clientMicros,
+        /* writer= */ "");
   }
 
   /** Caches the current versions that precede a conflict (I7). */

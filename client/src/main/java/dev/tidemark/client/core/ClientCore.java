@@ -22,12 +22,16 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.CommitList;
+import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FoundCommit;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.ReadChanges;
+import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.transport.Connector;
 import java.time.Duration;
 import java.time.Instant;
@@ -160,6 +164,16 @@ public final class ClientCore {
 
   public CompletableFuture<FoundCommit> findCommit(Generation generation, long tid) {
     return session.submit(new Call<>(session, new FindCommit(tid), FoundCommit.class, generation));
+  }
+
+  /** Lists commits of {@code generation}'s history, at most up to the watermark. */
+  public CompletableFuture<CommitList> listCommits(Generation generation, ListCommits request) {
+    return session.submit(new Call<>(session, request, CommitList.class, generation));
+  }
+
+  /** Raises the horizon toward {@code horizonTid}, and returns the resulting horizon. */
+  public CompletableFuture<Long> trimHistory(long horizonTid) {
+    return call(new TrimHistory(horizonTid), Done.class).thenApply(Done::requiredTid);
   }
 
   /** Lists the first OIDs in {@code [firstOid, endOid)} that may exist at {@code point}. */

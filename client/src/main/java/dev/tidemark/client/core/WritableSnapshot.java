@@ -36,6 +36,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class WritableSnapshot extends Snapshot {
   private boolean danglingAllowed;
   private String label = "";
   private byte[] metadata = new byte[0];
+  private long[] undoneTids = {};
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private final CommitAttempts attempts = new CommitAttempts();
   private long reservationId;
@@ -184,6 +186,27 @@ public final class WritableSnapshot extends Snapshot {
               .formatted(newMetadata.length, Limits.MAX_METADATA_BYTES));
     }
     metadata = newMetadata.clone();
+  }
+
+  /** Adds to the commits that this one undoes. With any, it may write deleted objects (U1). */
+  public void addUndoneTids(long[] tids) {
+    checkWritable();
+    long[] merged =
+        LongStream.concat(LongStream.of(undoneTids), LongStream.of(tids))
+            .sorted()
+            .distinct()
+            .toArray();
+    if (tids.length == 0 || merged.length > Limits.MAX_COMMIT_OBJECTS) {
+      throw new IllegalArgumentException(
+          "tids must name 1 to %s commits, but has %s"
+              .formatted(Limits.MAX_COMMIT_OBJECTS, tids.length));
+    }
+    if (merged[0] <= 0 || merged[merged.length - 1] > point.tid()) {
+      throw new IllegalArgumentException(
+          "TID %s is not a commit up to the snapshot %s"
+              .formatted(merged[merged[0] <= 0 ? 0 : merged.length - 1], point.tid()));
+    }
+    undoneTids = merged;
   }
 
   public void setCommitIdObserver(Consumer<CommitId> observer) {
@@ -379,6 +402,7 @@ public final class WritableSnapshot extends Snapshot {
             session.options.name(),
             label,
             metadata,
+            undoneTids,
             reservationId,
             batch,
             isAdmittedToCache());

@@ -33,4 +33,28 @@ public interface TransferSink {
 
   /** The sender has cancelled the message, or the connection has closed. */
   void abort();
+
+  /** Returns a sink that writes {@code suffix} to this one after the last chunk. */
+  default TransferSink withSuffix(byte[] suffix) {
+    TransferSink target = this;
+    return equals(DISCARD)
+        ? DISCARD
+        : new TransferSink() {
+          @Override
+          public void writeChunk(byte[] chunk, Runnable onWritten) {
+            target.writeChunk(chunk, onWritten);
+          }
+
+          @Override
+          public void complete() {
+            target.writeChunk(suffix, () -> {});
+            target.complete();
+          }
+
+          @Override
+          public void abort() {
+            target.abort();
+          }
+        };
+  }
 }

@@ -33,6 +33,13 @@ public final class MessageCodec {
     return new Outline(decode(in), in.getSize());
   }
 
+  /** Returns the bytes that, appended to an encoded vote, replace its {@code writer}. */
+  public static byte[] encodeWriterField(String writer) {
+    FieldWriter out = new FieldWriter();
+    TaggedFields.putString(out, TaggedFields.Tag.WRITER, writer);
+    return Arrays.copyOf(out.buffer.array(), out.buffer.position());
+  }
+
   private static Message decode(FieldReader in) {
     return MessageDecoder.decode(MessageDecoder.decodeType(in), in);
   }

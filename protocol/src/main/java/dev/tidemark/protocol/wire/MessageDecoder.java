@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
@@ -49,6 +50,7 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.SelectDatabase;
+import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -105,12 +107,10 @@ final class MessageDecoder {
       case FOUND_EPOCH -> new FoundEpoch(in.getNullableUuid());
       case FIND_TID -> new FindTid(in.getLong());
       case FIND_COMMIT -> new FindCommit(in.getLong());
-      case FOUND_COMMIT ->
-          new FoundCommit(
-              in.getBoolean(),
-              in.getString(),
-              in.getString(),
-              in.getBytes(Limits.MAX_METADATA_BYTES));
+      case FOUND_COMMIT -> new FoundCommit(in.getBoolean(), CommitRecord.wrapBytes(in.getBytes()));
+      case LIST_COMMITS -> HistoryCodec.decodeRequest(in);
+      case COMMIT_LIST -> HistoryCodec.decodeReply(in);
+      case TRIM_HISTORY -> new TrimHistory(in.getLong());
       case FOUND_TID -> new FoundTid(in.getLong());
       case INVALIDATIONS -> decodeInvalidations(in);
       case CHANGE_SUMMARY ->
@@ -226,21 +226,35 @@ final class MessageDecoder {
     long snapshotTid = in.getLong();
     List<Write> writes = in.getWrites(MAX_ELEMENTS);
     long[] checkedOids = in.getLongs(MAX_ELEMENTS);
+    long[] checkedTids = in.getParallelLongs(checkedOids);
+    long[] addedReferences = in.getLongs(2 * Limits.MAX_ADDED_REFERENCES);
+    boolean danglingAllowed = in.getBoolean();
+    long[] protectedOids = in.getLongs(MAX_ELEMENTS);
+    String clientName = in.getString();
+    String label = in.getString();
+    byte[] metadata = in.getPayload(Limits.MAX_METADATA_BYTES);
+    long reservationId = in.getLong();
+    boolean batch = in.getBoolean();
+    boolean finish = in.getBoolean();
+    long[] undoneTids = in.getLongs(MAX_ELEMENTS);
+    TaggedFields tagged = TaggedFields.read(in);
     return new Vote(
         commitId,
         snapshotTid,
         writes,
         checkedOids,
-        in.getParallelLongs(checkedOids),
-        in.getLongs(2 * Limits.MAX_ADDED_REFERENCES),
-        in.getBoolean(),
-        in.getLongs(MAX_ELEMENTS),
-        in.getString(),
-        in.getString(),
-        in.getPayload(Limits.MAX_METADATA_BYTES),
-        in.getLong(),
-        in.getBoolean(),
-        in.getBoolean(),
-        TaggedFields.read(in).getLong(Tag.CLIENT_MICROS, 0));
+        checkedTids,
+        addedReferences,
+        danglingAllowed,
+        protectedOids,
+        clientName,
+        label,
+        metadata,
+        reservationId,
+        batch,
+        finish,
+        undoneTids,
+        tagged.getLong(Tag.CLIENT_MICROS, 0),
+        tagged.getString(Tag.WRITER));
   }
 }

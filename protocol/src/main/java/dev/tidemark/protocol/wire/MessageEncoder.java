@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.ControlHello;
 import dev.tidemark.protocol.Message.Done;
@@ -30,6 +31,7 @@ import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
@@ -47,6 +49,7 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Reserved;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.SelectDatabase;
+import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
@@ -111,9 +114,10 @@ final class MessageEncoder {
       case FoundCommit m ->
           out.putEnum(MessageType.FOUND_COMMIT)
               .putBoolean(m.retained())
-              .putString(m.clientName())
-              .putString(m.label())
-              .putBytes(m.metadata());
+              .putBytes(m.record().getBytes());
+      case ListCommits m -> HistoryCodec.encodeRequest(m, out.putEnum(MessageType.LIST_COMMITS));
+      case CommitList m -> HistoryCodec.encodeReply(m, out.putEnum(MessageType.COMMIT_LIST));
+      case TrimHistory m -> out.putEnum(MessageType.TRIM_HISTORY).putLong(m.horizonTid());
       case FoundTid m -> out.putEnum(MessageType.FOUND_TID).putLong(m.tid());
       case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
       case ChangeSummary m ->
@@ -254,6 +258,10 @@ final class MessageEncoder {
     out.putLongs(vote.protectedOids());
     out.putString(vote.clientName()).putString(vote.label()).putBytes(vote.metadata());
     out.putLong(vote.reservationId()).putBoolean(vote.batch()).putBoolean(vote.finish());
+    out.putLongs(vote.undoneTids());
     TaggedFields.putLong(out, Tag.CLIENT_MICROS, vote.clientMicros(), 0);
+    if (!vote.writer().isEmpty()) {
+      TaggedFields.putString(out, Tag.WRITER, vote.writer());
+    }
   }
 }

@@ -19,7 +19,8 @@ final class TaggedFields {
     SENDER_INDEX,
     CLAIMED_OID,
     CLIENT_MICROS,
-    MAX_FORMAT_LEVEL
+    MAX_FORMAT_LEVEL,
+    WRITER
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -1,11 +1,14 @@
 package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AdminReply;
@@ -88,7 +91,12 @@ public final class SampleMessages {
         new Message.FindTid(3),
         new Message.FoundTid(4),
         new Message.FindCommit(5),
-        new Message.FoundCommit(true, "client", "label", bytes),
+        new Message.FoundCommit(true, CommitRecord.EMPTY.withLabel("label")),
+        new Message.ListCommits(
+            1, 2, 3, new CommitFilter("label", null, "client", oids, bytes, true)),
+        new Message.CommitList(
+            1, 2, List.of(new LoggedCommit(bytes, CommitRecord.EMPTY.withWriter("writer")))),
+        new Message.TrimHistory(1),
         new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),
         batch,
@@ -123,7 +131,9 @@ public final class SampleMessages {
             4,
             true,
             true,
-            5),
+            tids,
+            5,
+            "writer"),
         new Finish(commitId, 1),
         new RenewVote(commitId),
         new Abort(commitId),

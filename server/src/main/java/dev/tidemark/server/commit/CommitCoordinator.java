@@ -19,6 +19,7 @@ import dev.tidemark.protocol.Message.RenewReservation;
 import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.replication.Member;
@@ -136,6 +137,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case RenewReservation renewal -> reservations.renew(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
+      case TrimHistory trim -> trimHistory(trim.horizonTid(), reply);
       case Barrier barrier -> {
         logBarrier(barrier);
         reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
@@ -211,6 +213,13 @@ final class CommitCoordinator implements PrimaryEndpoint {
       return new Refused(ErrorCode.NOT_SAVED, "The commit was not saved");
     }
     return tid > 0 ? new Saved(tid) : new OutcomeUnknown();
+  }
+
+  private void trimHistory(long requestedTid, Consumer<PrimaryReply> reply) {
+    long horizonTid = Math.min(requestedTid, horizonPolicy.getPinnedTid(scheduler.getNanos()));
+    proposer.propose(
+        new Command.Tick(/* elapsedMillis= */ 0, horizonTid, /* commitFloorTid= */ 0),
+        whenApplied(() -> reply.accept(new Done(context.state().get().getHorizonTid())), reply));
   }
 
   private void logBarrier(Barrier barrier) {

@@ -44,14 +44,19 @@ final class HorizonPolicy {
     pins.add(new Pin(nowNanos, snapshotTid));
   }
 
-  /** Returns the successor of {@code horizonTid}. Call it once a second. */
-  long computeHorizon(
-      Timeline timeline, long horizonTid, long historyBytes, DiskSpace disk, long nowNanos) {
+  /** Returns the oldest snapshot that a server has reported within the grace period. */
+  long getPinnedTid(long nowNanos) {
     while (!pins.isEmpty()
         && nowNanos - pins.getFirst().reportNanos() > settings.pinGrace().toNanos()) {
       pins.removeFirst();
     }
-    long pinnedTid = pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid();
+    return pins.isEmpty() ? Long.MAX_VALUE : pins.getFirst().tid();
+  }
+
+  /** Returns the successor of {@code horizonTid}. Call it once a second. */
+  long computeHorizon(
+      Timeline timeline, long horizonTid, long historyBytes, DiskSpace disk, long nowNanos) {
+    long pinnedTid = getPinnedTid(nowNanos);
     Duration retention = settings.historyRetention();
     if (historyBytes > disk.totalBytes() / 100 * MAX_HISTORY_PERCENT_OF_DISK
         || disk.freeBytes() < 4 * settings.minFreeBytes()) {

@@ -132,7 +132,9 @@ final class MapHandovers {
             0,
             false,
             true,
-            0);
+            new long[0],
+            0,
+            "");
     voter.accept(
         Footprint.createFromVote(vote, List.of(), true),
         reply -> onReply(rootOid, handover, reply));

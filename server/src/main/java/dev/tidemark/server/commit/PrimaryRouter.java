@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.stream.TransferSink;
+import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.commit.validation.DecodedRequest;
@@ -42,12 +43,17 @@ public final class PrimaryRouter {
    *
    * @param forwarded whether a standby has sent it. It is never forwarded again
    * @param sentTid the last TID that its client can know
+   * @param writer the common name in its client's certificate. A standby has set it in the request
    */
-  public record Origin(boolean forwarded, long sentTid) {
-    public static final Origin STANDBY = new Origin(true, Long.MAX_VALUE);
+  public record Origin(boolean forwarded, long sentTid, String writer) {
+    public static final Origin STANDBY = new Origin(true, Long.MAX_VALUE, "");
 
-    public static Origin createForClient(long sentTid) {
-      return new Origin(false, sentTid);
+    public static Origin createForClient(long sentTid, String writer) {
+      return new Origin(false, sentTid, writer);
+    }
+
+    boolean acceptsWriter(Vote vote) {
+      return forwarded || vote.writer().equals(writer);
     }
   }
 
@@ -76,6 +82,12 @@ public final class PrimaryRouter {
         onRefused(
             new Refused(
                 ErrorCode.INVALID_REQUEST, "The vote names a TID above " + origin.sentTid()));
+        return;
+      }
+      // The end of an upload can be crafted to hide the field that openUpload appends.
+      if (request.header() instanceof Vote vote && !origin.acceptsWriter(vote)) {
+        request.release();
+        onRefused(new Refused(ErrorCode.INVALID_REQUEST, "A client must not set a vote's writer"));
         return;
       }
       // A finish or an abort is small, but may end a vote of any size.
@@ -121,13 +133,24 @@ public final class PrimaryRouter {
 
   /** Submits a request. {@code reply} is called once, on any thread. */
   public void submit(PrimaryRequest request, Origin origin, Consumer<PrimaryReply> reply) {
-    receiver.receiveMessage(request, isPrimary(), new Delivery(origin, reply));
+    PrimaryRequest attributed =
+        request instanceof Vote vote && !origin.acceptsWriter(vote)
+            ? vote.withWriter(origin.writer())
+            : request;
+    receiver.receiveMessage(attributed, isPrimary(), new Delivery(origin, reply));
   }
 
   /** Like {@link #submit}, for an encoded vote or reservation that is about to arrive. */
   public TransferSink openUpload(
       long uploaderId, int totalBytes, Origin origin, Consumer<PrimaryReply> reply) {
-    return receiver.openUpload(uploaderId, totalBytes, new Delivery(origin, reply));
+    Delivery delivery = new Delivery(origin, reply);
+    if (origin.writer().isEmpty()) {
+      return receiver.openUpload(uploaderId, totalBytes, delivery);
+    }
+    byte[] suffix = MessageCodec.encodeWriterField(origin.writer());
+    return receiver
+        .openUpload(uploaderId, Math.addExact(totalBytes, suffix.length), delivery)
+        .withSuffix(suffix);
   }
 
   /** Returns whether large requests need another server, because this one cannot spool them. */

@@ -1,7 +1,6 @@
 package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.CommitId;
-import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Conflict;
@@ -479,12 +478,9 @@ final class Votes {
           Objects.requireNonNull(cost).computeWork(footprint),
           vote.commitId(),
           footprint.loggedWrites(),
-          CommitRecord.EMPTY
-              .withClientName(vote.clientName())
-              .withLabel(vote.label())
-              .withMetadata(vote.metadata())
-              .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos))
-              .withAddedReferences(vote.addedReferences()),
+          footprint
+              .createRecord()
+              .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos)),
           this);
     }
 

@@ -1,9 +1,13 @@
 package dev.tidemark.server.session;
 
 import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.ListCommits;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.session.read.PartSender;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
@@ -156,6 +160,15 @@ public final class CatchUpReader {
     }
   }
 
+  /** Answers {@code request} from this server's log, as far as that is published. */
+  Message listCommits(ListCommits request) {
+    return request.maxTid() > tail.getLastTid()
+        ? new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "maxTid is %s, but the last TID is %s".formatted(request.maxTid(), tail.getLastTid()))
+        : CommitSearch.listCommits(changeLog, request);
+  }
+
   /** Returns the record of the commit {@code tid}, or nothing if this server lacks the records. */
   Optional<FoundCommit> findCommitLocally(long tid) {
     if (tid <= 0 || tid > tail.getLastTid()) {
@@ -206,9 +219,8 @@ public final class CatchUpReader {
   }
 
   private static FoundCommit describeCommit(@Nullable CommitRecord found) {
-    CommitRecord record = found == null ? CommitRecord.EMPTY : found;
     return new FoundCommit(
-        found != null, record.getClientName(), record.getLabel(), record.getMetadata());
+        found != null, found == null ? CommitRecord.EMPTY : found.selectDetails());
   }
 
   private static long getFirstTid(@Nullable Invalidations batch, long defaultTid) {

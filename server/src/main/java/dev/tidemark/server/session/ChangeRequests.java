@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Changes;
 import dev.tidemark.protocol.Message.FoundTid;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.session.read.PartSender;
 import dev.tidemark.server.session.read.ReadQueue;
@@ -71,6 +72,14 @@ final class ChangeRequests {
         requestId,
         () -> reader.findCommitLocally(tid).map(Message.class::cast),
         () -> reader.findCommitOnPeers(tid));
+  }
+
+  void listCommits(long requestId, ListCommits request) {
+    queue.addRead(
+        requestId,
+        (long) Long.BYTES * request.filter().oids().length,
+        reads.changes(),
+        () -> reader.listCommits(request));
   }
 
   void sendParts() {

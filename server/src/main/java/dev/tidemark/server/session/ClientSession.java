@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Message.FindTid;
 import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.KeepAlive;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.ListOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.OidList;
@@ -22,6 +23,7 @@ import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.ReadChanges;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
@@ -102,7 +104,7 @@ final class ClientSession extends Session {
       return TransferSink.DISCARD;
     }
     return openUpload(
-        requestId, totalBytes, Role.WRITE, uploaderId, Origin.createForClient(cursor.getSentTid()));
+        requestId, totalBytes, Role.WRITE, uploaderId, createOrigin(cursor.getSentTid()));
   }
 
   private void onRequest(long requestId, Message message, long sentTid) {
@@ -120,18 +122,28 @@ final class ClientSession extends Session {
       case ReadChanges(long afterTid) -> changeRequests.readChanges(requestId, afterTid);
       case FindTid(long minimumTid) -> changeRequests.findTid(requestId, minimumTid);
       case FindCommit(long tid) -> changeRequests.findCommit(requestId, tid);
+      case ListCommits request -> changeRequests.listCommits(requestId, request);
       case FindEpoch(long tid) ->
           connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
       case Barrier _ -> closeOnUnexpected(message);
       case PrimaryRequest request -> {
-        boolean readOnly = request.equals(AllocateOids.QUERY);
-        if (checkRole(requestId, readOnly ? Role.READ : Role.WRITE)
-            && checkCapacity(requestId, request)) {
-          context.router().submit(request, Origin.createForClient(sentTid), openRequest(requestId));
+        if (checkRole(requestId, getRequiredRole(request)) && checkCapacity(requestId, request)) {
+          context.router().submit(request, createOrigin(sentTid), openRequest(requestId));
         }
       }
       default -> closeOnUnexpected(message);
     }
+  }
+
+  private static Role getRequiredRole(PrimaryRequest request) {
+    if (request instanceof TrimHistory) {
+      return Role.ADMIN;
+    }
+    return request.equals(AllocateOids.QUERY) ? Role.READ : Role.WRITE;
+  }
+
+  private Origin createOrigin(long sentTid) {
+    return Origin.createForClient(sentTid, connection.getRemoteName());
   }
 
   private void startLoad(long requestId, Load load, long sentTid) {

@@ -1,9 +1,7 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.MapOperations;
-import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.ChangeSet;
@@ -52,7 +50,6 @@ public final class MapEvaluator implements CommitEvaluator {
   private final NodeCachingStore store;
   private final TreeUpdater updater;
   private final LeafHints leafHints = new LeafHints();
-  private final RecentOverwrites overwrites = new RecentOverwrites();
 
   public MapEvaluator(NodeCachingStore store) {
     this(store, TreeUpdate::completeWrite);
@@ -63,13 +60,8 @@ public final class MapEvaluator implements CommitEvaluator {
     this.store = store;
   }
 
-  public RecentOverwrites getOverwrites() {
-    return overwrites;
-  }
-
   @Override
   public void startAt(long lastCommitTid) {
-    overwrites.startAfter(lastCommitTid);
     store.startAt(lastCommitTid);
   }
 
@@ -117,16 +109,10 @@ public final class MapEvaluator implements CommitEvaluator {
                   ? updateLeaves(evaluation, DecodedMap.decode(operations))
                   : updatedMaps.remove();
           MapWrite write = leaves.nodes().getMap().write();
-          if (!hasOnlyAdditions(write)) {
-            overwrites.recordOverwrite(operations.oid(), commit.tid());
-          }
           updater.completeWrite(leaves.nodes(), operations.oid(), write, leaves.remainder());
           leaves.nodes().collectVersions(versions, patches, changedOids);
         }
         case WholeVersion version -> {
-          if (isRootHandover(version)) {
-            overwrites.recordOverwrite(version.oid(), commit.tid());
-          }
           evaluation.table.removeNode(version.oid());
           versions.addWrite(version);
           changedOids.addInvalidated(version.oid());
@@ -140,20 +126,5 @@ public final class MapEvaluator implements CommitEvaluator {
         patches,
         changedOids.listInvalidated(),
         changedOids.extendRecord(commit.record()));
-  }
-
-  private static boolean hasOnlyAdditions(MapWrite write) {
-    KeyOperations operations = write.operations();
-    for (int index = 0; index < operations.getCount(); index++) {
-      if (!operations.getKind(index).isAddition()) {
-        return false;
-      }
-    }
-    return write.action() == MapWrite.Action.UPDATE;
-  }
-
-  /** Until a handover has written the root, clients may have written any node directly. */
-  private static boolean isRootHandover(WholeVersion version) {
-    return version instanceof Put put && Envelope.getKind(put.envelope()).isRoot();
   }
 }

@@ -62,6 +62,7 @@ public final class SocketConnection implements Connection {
 
   private @Nullable ConnectionHandler handler;
   private Role remoteRole = Role.READ;
+  private String remoteName = "";
   private @Nullable String closeReason;
 
   private boolean preambleReceived;
@@ -166,6 +167,11 @@ public final class SocketConnection implements Connection {
   @Override
   public Role getRemoteRole() {
     return remoteRole;
+  }
+
+  @Override
+  public String getRemoteName() {
+    return remoteName;
   }
 
   @Override
@@ -394,6 +400,7 @@ public final class SocketConnection implements Connection {
       remoteRole =
           stream.completeHandshake(
               reason -> scheduler.execute(() -> closeWithGoodbye(ErrorCode.UNAVAILABLE, reason)));
+      remoteName = stream.getRemoteName();
       preambleReceived = true;
       createHandler();
       multiplexer.measureRoundTrip();

@@ -72,6 +72,11 @@ final class SocketStream {
     return CertificateRoles.getRemoteRole(tls.getEngine().getSession());
   }
 
+  /** Returns the common name in the remote certificate, after {@link #completeHandshake}. */
+  String getRemoteName() throws SSLPeerUnverifiedException, CertificateException {
+    return tls == null ? "" : CertificateRoles.getRemoteName(tls.getEngine().getSession());
+  }
+
   /** Returns whether a read may have ended the TLS handshake, or may have produced output. */
   boolean needsWriteAfterRead() {
     return tls != null && (handshaking || tls.hasPendingOutput());

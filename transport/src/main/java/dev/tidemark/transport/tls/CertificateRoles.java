@@ -31,19 +31,34 @@ public final class CertificateRoles {
     return parseRole(certificate);
   }
 
+  /** Returns the most specific common name of the remote subject, or the subject if it has none. */
+  public static String getRemoteName(SSLSession session)
+      throws SSLPeerUnverifiedException, CertificateException {
+    LdapName subject = parseSubject((X509Certificate) session.getPeerCertificates()[0]);
+    return subject.getRdns().reversed().stream()
+        .filter(name -> name.getType().equalsIgnoreCase("CN") && name.getValue() instanceof String)
+        .map(name -> (String) name.getValue())
+        .findFirst()
+        .orElseGet(subject::toString);
+  }
+
   static Role parseRole(X509Certificate certificate) throws CertificateException {
-    String subject = certificate.getSubjectX500Principal().getName();
-    try {
-      List<Rdn> names = new LdapName(subject).getRdns();
-      for (Role role : Role.values()) {
-        if (names.contains(new Rdn("OU", formatUnit(role)))) {
-          return role;
-        }
+    List<Rdn> names = parseSubject(certificate).getRdns();
+    for (Role role : Role.values()) {
+      if (names.stream()
+          .anyMatch(name -> name.toString().equalsIgnoreCase("OU=" + formatUnit(role)))) {
+        return role;
       }
-    } catch (InvalidNameException invalid) {
-      throw new CertificateException("invalid certificate subject", invalid);
     }
     throw new CertificateException(
         "the certificate has no role; expected OU=tidemark-read, -write, -admin or -server");
+  }
+
+  private static LdapName parseSubject(X509Certificate certificate) throws CertificateException {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName());
+    } catch (InvalidNameException invalid) {
+      throw new CertificateException("invalid certificate subject", invalid);
+    }
   }
 }

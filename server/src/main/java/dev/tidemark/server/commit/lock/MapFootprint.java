@@ -12,6 +12,7 @@ import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,10 @@ public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[
   /** Returns whether the locks on its operations' keys do not cover all that it depends on. */
   public boolean hasRanges() {
     return writesEveryKey() || !write.checks().isEmpty();
+  }
+
+  public boolean hasAddition() {
+    return IntStream.range(0, keyIds.length).anyMatch(this::isAddition);
   }
 
   public boolean isAddition(int index) {

@@ -58,7 +58,7 @@ final class CheckedRoots {
         Conflict conflict =
             new StoredMapValidation(
                     store, publishedTid, createCheck(vote, index), vote.snapshotTid())
-                .findNewerLeaf(context.overwrites());
+                .findNewerLeaf(context.changeLog());
         if (conflict != null) {
           return conflict;
         }

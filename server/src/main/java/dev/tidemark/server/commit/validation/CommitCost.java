@@ -103,7 +103,8 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     Vote vote = footprint.vote();
     long loggedBytes =
         EntryCodec.getSize(Write.viewMutations(vote.writes()))
-            + (long) Long.BYTES * vote.addedReferences().length
+            + (long) Long.BYTES * (vote.addedReferences().length + vote.undoneTids().length)
+            + footprint.writeSet().length
             + vote.metadata().length;
     return new CommitCost(
         requestHeapBytes,

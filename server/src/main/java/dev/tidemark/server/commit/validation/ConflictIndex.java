@@ -5,6 +5,7 @@ import dev.tidemark.base.concurrent.SerialExecutor;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.server.commit.lock.LockTable;
+import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -112,7 +113,10 @@ public final class ConflictIndex {
     }
     DiskValidation validation =
         new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
-    Executor executor = belowFloor ? context.catchUpExecutor() : context.loadExecutor();
+    boolean readsChangeLog =
+        belowFloor
+            || (belowKeyFloor && footprint.maps().stream().anyMatch(MapFootprint::hasAddition));
+    Executor executor = readsChangeLog ? context.catchUpExecutor() : context.loadExecutor();
     LongFunction<Verdict> computation =
         maxBytes ->
             validation.computeVerdict(cost, countsNodes, new ReplacedVersions(store, maxBytes));

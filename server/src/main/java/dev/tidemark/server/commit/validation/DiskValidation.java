@@ -87,7 +87,7 @@ final class DiskValidation {
       if (refusal != null) {
         return refusal;
       }
-      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.overwrites()) : null;
+      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.changeLog()) : null;
       if (conflict == null && !footprint.readsVerified()) {
         conflict = validation.findCacheFault();
       }

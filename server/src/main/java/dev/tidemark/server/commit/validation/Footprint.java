@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.validation;
 
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
@@ -7,6 +8,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.WriteSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import java.util.function.LongFunction;
  * @param loggedWrites the writes that change something
  * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read,
  *     and found every node that apply may need
+ * @param writeSet the encoded {@link WriteSet}; empty unless it writes a map
  */
 public record Footprint(
     Vote vote,
@@ -29,7 +32,8 @@ public record Footprint(
     long[] deletedOids,
     List<MapFootprint> maps,
     List<Write> loggedWrites,
-    boolean readsVerified) {
+    boolean readsVerified,
+    byte[] writeSet) {
   /** {@code maps} has the decoded form of each map write of the vote. */
   public static Footprint createFromVote(
       Vote vote, List<MapFootprint> maps, boolean readsVerified) {
@@ -52,7 +56,49 @@ public record Footprint(
       }
     }
     return new Footprint(
-        vote, objectWrites, deletedOids.toLongArray(), maps, loggedWrites, readsVerified);
+        vote,
+        objectWrites,
+        deletedOids.toLongArray(),
+        maps,
+        loggedWrites,
+        readsVerified,
+        encodeWriteSet(vote, maps));
+  }
+
+  private static byte[] encodeWriteSet(Vote vote, List<MapFootprint> maps) {
+    int writtenMapCount = 0;
+    for (MapFootprint map : maps) {
+      writtenMapCount += map.write().isReadOnly() ? 0 : 1;
+    }
+    if (writtenMapCount == 0) {
+      return new byte[0];
+    }
+    WriteSet.Encoder encoder = new WriteSet.Encoder(writtenMapCount);
+    for (MapFootprint map : maps) {
+      if (!map.write().isReadOnly()) {
+        boolean isIndex = Arrays.binarySearch(vote.protectedOids(), map.rootOid()) >= 0;
+        encoder.addMap(map.rootOid(), map.uncached(), isIndex, map.write());
+      }
+    }
+    LongArrayList objectOids = new LongArrayList(vote.writes().size() - maps.size());
+    for (Write write : vote.writes()) {
+      if (!write.isMapWrite()) {
+        objectOids.add(write.oid());
+      }
+    }
+    return encoder.complete(objectOids.toLongArray());
+  }
+
+  /** Returns the commit's record, without its times (H1). */
+  public CommitRecord createRecord() {
+    return CommitRecord.EMPTY
+        .withClientName(vote.clientName())
+        .withWriter(vote.writer())
+        .withLabel(vote.label())
+        .withMetadata(vote.metadata())
+        .withUndoneTids(vote.undoneTids())
+        .withField(CommitRecord.Field.WRITE_SET, writeSet)
+        .withAddedReferences(vote.addedReferences());
   }
 
   /** Every vote shares the marker's lock, so that none that was granted finishes in an import. */

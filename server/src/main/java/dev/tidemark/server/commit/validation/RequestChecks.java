@@ -90,6 +90,13 @@ public final class RequestChecks {
         || !isAscending(vote.addedReferences())) {
       return "The OIDs of a vote must ascend strictly, from 0 to " + Limits.MAX_OID;
     }
+    long previousTid = 0;
+    for (long tid : vote.undoneTids()) {
+      if (tid <= previousTid || tid > vote.snapshotTid()) {
+        return "undoneTids must ascend strictly, from 1 to the snapshot " + vote.snapshotTid();
+      }
+      previousTid = tid;
+    }
     long commitBytes = 0;
     for (Write write : vote.writes()) {
       byte[] envelope = write.envelope();

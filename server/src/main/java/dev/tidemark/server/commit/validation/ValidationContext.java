@@ -2,7 +2,6 @@ package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.server.state.NodeCachingStore;
-import dev.tidemark.server.state.RecentOverwrites;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import java.util.concurrent.Executor;
@@ -20,7 +19,6 @@ public record ValidationContext(
     NodeCachingStore store,
     ChangeLog changeLog,
     Supplier<ReplicatedState> state,
-    RecentOverwrites overwrites,
     Scheduler scheduler,
     Executor loadExecutor,
     Executor catchUpExecutor,

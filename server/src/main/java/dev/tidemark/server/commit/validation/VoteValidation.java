@@ -77,7 +77,7 @@ final class VoteValidation {
           addConflict(oid, referenceTid);
         }
       }
-      if (currentTid < 0 && !marker) {
+      if (currentTid < 0 && !marker && !isRestored(write)) {
         refusal =
             new Refused(
                 ErrorCode.OBJECT_DELETED, "Object " + oid + " was deleted at TID " + -currentTid);
@@ -160,6 +160,11 @@ final class VoteValidation {
     return kind.isRoot()
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
+  }
+
+  /** Only an undo may write a deleted object (U1). */
+  private boolean isRestored(Write write) {
+    return vote.undoneTids().length > 0 && write.envelope() != null;
   }
 
   private boolean isProtectedWrite(long oid) {
