@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
       PublishingCommand.class,
       AppendsCommand.class,
       ContentionCommand.class,
+      BlobsCommand.class,
       ReadBackCommand.class,
       CheckCommand.class,
       HotNodeCommand.class,
