@@ -43,6 +43,7 @@ public final class Index<T, K, V> {
   final @Nullable KeyCodec includedCodec;
   final boolean isCached;
   final boolean hasWordKeys;
+  final JoinFields joinFields;
   private final Class<T> memberType;
 
   private Index(
@@ -62,6 +63,7 @@ public final class Index<T, K, V> {
     this.includedCodec = includedCodec;
     this.isCached = isCached;
     hasWordKeys = definition.hasWordKeys();
+    joinFields = new JoinFields(definition);
   }
 
   /** Declares an index in which no two members have one key. A null key gives no entry. */
@@ -146,6 +148,10 @@ public final class Index<T, K, V> {
   @Override
   public String toString() {
     return name + " " + definition;
+  }
+
+  Projection translateValue(KeyCodec codec, KeyFunction<?, ?> function) {
+    return translateFunction(name, memberType, codec, false, function);
   }
 
   private static <T, K> Index<T, K, Void> declareIndex(

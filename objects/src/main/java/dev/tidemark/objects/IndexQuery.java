@@ -7,7 +7,10 @@ import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.codec.Encoded;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
@@ -33,6 +36,10 @@ public final class IndexQuery<T, K, V> {
 
   /** No stored key is this long, so longer bounds select the same entries when cut to it. */
   private static final int MAX_BOUND_BYTES = 512;
+
+  /** What may follow a key: no component or character starts with 0xff. */
+  private static final KeyInterval ALL_SUFFIXES =
+      new KeyInterval(Encoded.NO_DATA, createPrefixEnd(Encoded.NO_DATA));
 
   private record KeyPair(byte[] first, byte[] second) {}
 
@@ -62,6 +69,11 @@ public final class IndexQuery<T, K, V> {
   private @Nullable IndexEntry<T, K> lastEntry;
   private boolean descending;
   private int limit = Integer.MAX_VALUE;
+
+  /** The {@link FetchHint#referenceDepth} of every read; 1 stands for the members. */
+  private int fetchDepth;
+
+  private List<FetchHint.Join> joins = List.of();
 
   IndexQuery(
       ObjectSnapshot snapshot,
@@ -164,6 +176,64 @@ public final class IndexQuery<T, K, V> {
   }
 
   /**
+   * Fetches the members with the entries. The methods that return members do so anyway, but a
+   * {@linkplain #join joined} query must say it beforehand.
+   */
+  public IndexQuery<T, K, V> fetchMembers() {
+    return fetchReferences(0);
+  }
+
+  /**
+   * Fetches the members, and the objects that up to {@code referenceDepth} references in a row lead
+   * to from them, in the query's round trip.
+   *
+   * @param referenceDepth at most 3
+   */
+  public IndexQuery<T, K, V> fetchReferences(int referenceDepth) {
+    if (referenceDepth < 0 || referenceDepth >= Limits.MAX_REFERENCE_DEPTH) {
+      throw new IllegalArgumentException(
+          "referenceDepth is %s; it must be from 0 to %s"
+              .formatted(referenceDepth, Limits.MAX_REFERENCE_DEPTH - 1));
+    }
+    IndexQuery<T, K, V> query = copyQuery();
+    query.fetchDepth = Math.max(fetchDepth, referenceDepth + 1);
+    return query;
+  }
+
+  /**
+   * Fetches {@code joined.equalTo(key)} for the key of each result, in this query's round trip, so
+   * that running it afterwards needs none. It changes no result of either query.
+   *
+   * @param keyFunction gives a value that this index's entries hold: their key, sort value or
+   *     {@linkplain Index#including included value}, or a component of one
+   * @param joined a query of any collection in the same transaction, without a condition. Its
+   *     order, limit, fetches and joins apply
+   * @throws IllegalArgumentException if the entries lack that value
+   */
+  public <J> IndexQuery<T, K, V> join(
+      KeyFunction<? super T, ? extends @Nullable J> keyFunction, IndexQuery<?, J, ?> joined) {
+    return addJoin(index.joinFields.getField(index, keyFunction, joined.index.keyCodec), joined);
+  }
+
+  /**
+   * Like {@link #join}, with each member's reference as the key: it fetches the objects that refer
+   * to the results, such as the comments of articles.
+   */
+  public IndexQuery<T, K, V> joinReferrers(IndexQuery<?, ?, ?> joined) {
+    if (joined.index.keyCodec.type() != Ref.class) {
+      throw new IllegalArgumentException(
+          "joinReferrers needs an index whose key is a Ref, not " + joined.index);
+    }
+    return addJoin(index.joinFields.memberField, joined);
+  }
+
+  /** Returns the first member. */
+  public Optional<Member<T>> findFirst() {
+    List<TreeEntry> entries = limit(1).readEntries(1);
+    return entries.isEmpty() ? Optional.empty() : Optional.of(loadMember(entries.getFirst()));
+  }
+
+  /**
    * Returns the entries lazily, without loading members. It is valid while the snapshot is open.
    */
   public Stream<IndexEntry<T, K>> streamEntries() {
@@ -247,11 +317,7 @@ public final class IndexQuery<T, K, V> {
   Optional<Member<T>> findMember(K key) {
     checkUnique();
     TreeEntry entry = snapshot.openMap(stored.getHandle()).findEntry(encodeKey(key), 1);
-    if (entry == null) {
-      return Optional.empty();
-    }
-    Ref<T> reference = new Ref<>(readOid(entry));
-    return Optional.of(new Member<>(reference, owner.castMember(snapshot.get(reference))));
+    return entry == null ? Optional.empty() : Optional.of(loadMember(entry));
   }
 
   void loadPaths(Collection<? extends K> keys) {
@@ -264,6 +330,43 @@ public final class IndexQuery<T, K, V> {
       throw new IllegalArgumentException(
           "The index %s is not unique. Use select and equalTo".formatted(index.name));
     }
+  }
+
+  private IndexQuery<T, K, V> addJoin(EntryField key, IndexQuery<?, ?, ?> joined) {
+    if (joined.snapshot != snapshot) {
+      throw new IllegalArgumentException("A joined query must be from the same transaction");
+    }
+    if (joined.condition != Condition.NONE || joined.lastEntry != null) {
+      throw new IllegalArgumentException(
+          "The joined query of the index %s has a condition. Pass it without one: the join supplies its key"
+              .formatted(joined.index.name));
+    }
+    if (joined.limit == 0) {
+      return this;
+    }
+    IndexQuery<T, K, V> query = copyQuery();
+    query.joins = new ArrayList<>(joins);
+    query.joins.add(
+        new FetchHint.Join(
+            key,
+            snapshot.openMap(joined.stored.getHandle()),
+            ALL_SUFFIXES,
+            joined.descending,
+            joined.createHint(0)));
+    return query;
+  }
+
+  private FetchHint createHint(int referenceDepth) {
+    return new FetchHint(
+        limit == Integer.MAX_VALUE ? 0 : limit,
+        Math.max(referenceDepth, fetchDepth),
+        index.definition.kind() == Kind.MULTI_VALUED ? index.joinFields.memberField : null,
+        joins);
+  }
+
+  private Member<T> loadMember(TreeEntry entry) {
+    Ref<T> reference = new Ref<>(readOid(entry));
+    return new Member<>(reference, owner.castMember(snapshot.get(reference)));
   }
 
   private List<TreeEntry> readEntries(int referenceDepth) {
@@ -318,7 +421,7 @@ public final class IndexQuery<T, K, V> {
       return () -> null;
     }
     MapReader map = snapshot.openMap(stored.getHandle());
-    FetchHint hint = new FetchHint(limit == Integer.MAX_VALUE ? 0 : limit, referenceDepth);
+    FetchHint hint = createHint(referenceDepth);
     if (intersection == null) {
       return map.openCursor(remaining, descending, hint);
     }
@@ -384,6 +487,8 @@ public final class IndexQuery<T, K, V> {
     copy.lastEntry = lastEntry;
     copy.descending = descending;
     copy.limit = limit;
+    copy.fetchDepth = fetchDepth;
+    copy.joins = joins;
     return copy;
   }
 

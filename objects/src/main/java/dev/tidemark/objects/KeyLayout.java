@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.objects.codec.InstantText;
 import dev.tidemark.objects.codec.KeyReader;
 import dev.tidemark.objects.codec.KeyWriter;
+import dev.tidemark.tree.EntryField;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -58,6 +59,19 @@ final class KeyLayout {
 
   static KeyLayout getInstance(String layout) {
     return INSTANCES.computeIfAbsent(layout, KeyLayout::new);
+  }
+
+  /** Returns the types of an {@link EntryField} that holds a scalar with {@code scalarLayout}. */
+  static String getElementTypes(String scalarLayout) {
+    return switch (scalarLayout) {
+      case "string", "bytes" -> EntryField.STRING;
+      case "instant", "datetime", "uuid" -> EntryField.INTEGER.repeat(2);
+      default -> EntryField.INTEGER;
+    };
+  }
+
+  List<String> listScalarLayouts() {
+    return scalars.stream().map(scalar -> scalar.codec().layout()).toList();
   }
 
   /** Writes a scalar, or a list of the components of a record. */

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * multi-valued   key  sortValue  member  included      none
  * </pre>
  *
- * A reference lets a server send the member with its entry. The entries of a multi-valued index are
- * too many for that, and the collection's member map keeps each member reachable.
+ * The entries of a multi-valued index are too many to hold references. The collection's member map
+ * keeps each member reachable, and a query tells the server where the key has the member.
  */
 final class MemberEntries {
   /** What an entry of 1,024 bytes has left beside the longest key. */

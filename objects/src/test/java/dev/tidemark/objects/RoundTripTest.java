@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import static dev.tidemark.objects.TestDatabase.countRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -272,13 +273,5 @@ class RoundTripTest {
 
   private static long countCacheEntries(ObjectDatabase database) {
     return database.getClient().getStatistics().cacheEntryCount();
-  }
-
-  private static long countRequests(ObjectDatabase database, Consumer<ObjectSnapshot> reads) {
-    long before = database.getClient().getStatistics().readRequestCount();
-    try (ObjectSnapshot snapshot = database.begin()) {
-      reads.accept(snapshot);
-    }
-    return database.getClient().getStatistics().readRequestCount() - before;
   }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -45,6 +46,14 @@ final class TestDatabase implements BeforeAllCallback, AfterEachCallback, AfterA
     ObjectDatabase database = ObjectDatabase.open(connectClient(), types);
     catchUp(database);
     return database;
+  }
+
+  static long countRequests(ObjectDatabase database, Consumer<ObjectSnapshot> reads) {
+    long before = database.getClient().getStatistics().readRequestCount();
+    try (ObjectSnapshot snapshot = database.begin()) {
+      reads.accept(snapshot);
+    }
+    return database.getClient().getStatistics().readRequestCount() - before;
   }
 
   static void catchUp(ObjectDatabase database) {

@@ -165,19 +165,14 @@ public sealed interface Message {
   record Loaded(List<Version> versions) implements Bulk {}
 
   /**
-   * Reads ahead at {@code snapshotTid}, which is at most the client's watermark (M6, M8).
+   * Reads ahead at {@code snapshotTid}, which is at most the client's watermark (M6, M8, M11).
    *
-   * @param oids the objects to read; with a {@code query}, only the root of its map
-   * @param query an encoded query of the map, or null
-   * @param maxNodeLevel the highest level of the nodes to send, of those that the query reads; or
-   *     {@link #PAGE} for the query's entries instead
-   * @param referenceDepth how many references in a row to follow from the objects or entries
+   * @param oids the objects to read
+   * @param referenceDepth how many references in a row to follow from {@code oids}
+   * @param mapReads encoded queries of maps, with the reads that depend on their results
    */
-  record Fetch(
-      long snapshotTid, long[] oids, byte @Nullable [] query, int maxNodeLevel, int referenceDepth)
-      implements Message {
-    public static final int PAGE = -1;
-  }
+  record Fetch(long snapshotTid, long[] oids, int referenceDepth, byte[] mapReads)
+      implements Message {}
 
   /**
    * Answers {@link Fetch}. It may also precede the reply to a {@link Load}, with the objects that
@@ -185,11 +180,17 @@ public sealed interface Message {
    *
    * @param publishedTid the server's last published TID before it read any of {@code versions} (I7)
    * @param versions at the request's snapshot. The server may omit any, to bound the reply
-   * @param page the envelope of the query's entries; null if they were not requested, or if the
-   *     objects do not form a tree
+   * @param pages the entries of queries and joins. The page of the first query comes first, unless
+   *     it was not requested or the objects do not form a tree. The server may omit any other
    */
-  record Fetched(long publishedTid, List<Version> versions, byte @Nullable [] page)
-      implements Bulk {}
+  record Fetched(long publishedTid, List<Version> versions, List<Page> pages) implements Bulk {
+    /** The envelope of a leaf that is not stored, with entries of the map {@code rootOid}. */
+    public record Page(long rootOid, byte[] envelope) {}
+
+    public Fetched(long publishedTid, List<Version> versions) {
+      this(publishedTid, versions, List.of());
+    }
+  }
 
   /**
    * Tells the server what the client reads (I8). The server may answer with {@link PopularOids},

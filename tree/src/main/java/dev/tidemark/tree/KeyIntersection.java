@@ -9,11 +9,11 @@ import java.util.Arrays;
 public record KeyIntersection(byte[] prefix, byte[] otherPrefix) {
   /** Returns the keys of {@link #prefix} whose suffixes are in {@code suffixes}. */
   public KeyInterval getKeys(KeyInterval suffixes) {
-    return prependPrefix(prefix, suffixes);
+    return suffixes.prependPrefix(prefix);
   }
 
   KeyInterval getOtherKeys(KeyInterval suffixes) {
-    return prependPrefix(otherPrefix, suffixes);
+    return suffixes.prependPrefix(otherPrefix);
   }
 
   /** Returns {@code key}, which starts with {@link #prefix}, with the other prefix instead. */
@@ -26,17 +26,8 @@ public record KeyIntersection(byte[] prefix, byte[] otherPrefix) {
     return concatenate(prefix, otherKey, otherPrefix.length);
   }
 
-  private static KeyInterval prependPrefix(byte[] prefix, KeyInterval suffixes) {
-    byte[] highSuffix = suffixes.highKey();
-    return new KeyInterval(
-        concatenate(prefix, suffixes.lowKey(), 0),
-        highSuffix == null
-            ? KeyInterval.ofPrefix(prefix).highKey()
-            : concatenate(prefix, highSuffix, 0));
-  }
-
   /** Returns {@code head}, followed by {@code tail} from {@code tailOffset}. */
-  private static byte[] concatenate(byte[] head, byte[] tail, int tailOffset) {
+  static byte[] concatenate(byte[] head, byte[] tail, int tailOffset) {
     if (tail.length < tailOffset) {
       throw new MalformedTreeException("a node's keys are out of order");
     }

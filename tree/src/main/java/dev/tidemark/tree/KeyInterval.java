@@ -58,6 +58,26 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
         highKey != null && isBelow(highKey, other.highKey) ? highKey : other.highKey);
   }
 
+  /** Returns whether this contains the first key of the non-empty {@code other} in that order. */
+  public boolean coversStartOf(KeyInterval other, boolean descending) {
+    byte[] otherHighKey = other.highKey;
+    if (!descending) {
+      return contains(other.lowKey);
+    }
+    return otherHighKey == null
+        ? highKey == null
+        : isBelow(lowKey, otherHighKey) && (highKey == null || !isBelow(highKey, otherHighKey));
+  }
+
+  /** Returns the keys that consist of {@code prefix} and a key of this interval. */
+  public KeyInterval prependPrefix(byte[] prefix) {
+    return new KeyInterval(
+        KeyIntersection.concatenate(prefix, lowKey, 0),
+        highKey == null
+            ? ofPrefix(prefix).highKey
+            : KeyIntersection.concatenate(prefix, highKey, 0));
+  }
+
   /** Returns what follows {@code key}, a key of this interval, in the given order. */
   public KeyInterval getRemainder(byte[] key, boolean descending) {
     return descending

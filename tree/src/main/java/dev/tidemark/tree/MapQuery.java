@@ -1,12 +1,7 @@
 package dev.tidemark.tree;
 
-import dev.tidemark.base.Varints;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A read of one map that a server evaluates, with bounded work (M6, M8).
@@ -14,13 +9,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Its result is a <i>page</i>: a leaf that is not stored, whose range is the part of the query
  * that was answered and whose entries are the matches in that range. A cursor therefore continues
  * from a page's bound as it does from a stored leaf's, and the server keeps no state in between.
- *
- * <pre>
- * keys:          0  count:varint  key:bytes ...
- * range:         1  descending:1  maxEntries:varint  lowKey:bytes  highKey:bytes
- * intersection:  2  the fields of a range  prefix:bytes  otherPrefix:bytes
- * bytes:         as in {@link MapWrite}
- * </pre>
  */
 public sealed interface MapQuery {
   int MAX_PAGE_ENTRIES = 4096;
@@ -105,74 +93,5 @@ public sealed interface MapQuery {
       }
       return page.buildComplete();
     }
-  }
-
-  default byte[] encode() {
-    List<byte @Nullable []> fields = new ArrayList<>();
-    ByteBuffer header = ByteBuffer.allocate(2 + Varints.MAX_BYTES);
-    switch (this) {
-      case Keys(List<byte[]> keys) -> {
-        Varints.put(header.put((byte) 0), keys.size());
-        fields.addAll(keys);
-      }
-      case Range range -> encodeRange(range, header.put((byte) 1), fields);
-      case Intersection(Range range, KeyIntersection intersection) -> {
-        encodeRange(range, header.put((byte) 2), fields);
-        fields.add(intersection.prefix());
-        fields.add(intersection.otherPrefix());
-      }
-    }
-    int maxBytes = header.position();
-    for (byte[] field : fields) {
-      maxBytes += MapWrite.getMaxBytes(field);
-    }
-    ByteBuffer output = ByteBuffer.allocate(maxBytes).put(header.flip());
-    fields.forEach(field -> MapWrite.putBytes(output, field));
-    return Arrays.copyOf(output.array(), output.position());
-  }
-
-  /** Decodes bytes from a client, or throws an {@link IllegalArgumentException}. */
-  static MapQuery decode(byte[] bytes) {
-    ByteBuffer input = ByteBuffer.wrap(bytes);
-    try {
-      MapQuery query =
-          switch (input.get()) {
-            case 0 -> decodeKeys(input);
-            case 1 -> decodeRange(input);
-            case 2 ->
-                new Intersection(
-                    decodeRange(input),
-                    new KeyIntersection(MapWrite.getBytes(input), MapWrite.getBytes(input)));
-            default -> throw new IllegalArgumentException("The query has an unknown kind");
-          };
-      if (input.hasRemaining()) {
-        throw new IllegalArgumentException("The query has trailing bytes");
-      }
-      return query;
-    } catch (BufferUnderflowException | ArithmeticException e) {
-      throw new IllegalArgumentException("The query is truncated, or has an invalid number", e);
-    }
-  }
-
-  private static void encodeRange(Range range, ByteBuffer header, List<byte @Nullable []> fields) {
-    Varints.put(header.put((byte) (range.descending ? 1 : 0)), range.maxEntries);
-    fields.add(range.interval.lowKey());
-    fields.add(range.interval.highKey());
-  }
-
-  private static Keys decodeKeys(ByteBuffer input) {
-    List<byte[]> keys = new ArrayList<>();
-    for (long count = Varints.get(input); count > 0; count--) {
-      keys.add(MapWrite.getBytes(input));
-    }
-    return new Keys(keys);
-  }
-
-  private static Range decodeRange(ByteBuffer input) {
-    boolean descending = input.get() != 0;
-    int maxEntries = Math.toIntExact(Varints.get(input));
-    KeyInterval interval =
-        new KeyInterval(MapWrite.getBytes(input), MapWrite.getOptionalBytes(input));
-    return new Range(interval, descending, maxEntries);
   }
 }

@@ -77,7 +77,8 @@ class MapQueryTest {
           leafReadCount += node.isLeaf() ? 1 : 0;
           return node;
         };
-    return MapQuery.decode(query.encode()).readPage(counted, MemoryNodes.ROOT_OID);
+    byte[] encoded = MapRead.encodeAll(List.of(new MapRead(0, query, 0, DependentReads.NONE)));
+    return MapRead.decodeAll(encoded).getFirst().query().readPage(counted, MemoryNodes.ROOT_OID);
   }
 
   private void putPostings(int word, IntStream documents) {

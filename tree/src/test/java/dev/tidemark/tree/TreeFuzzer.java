@@ -1,5 +1,6 @@
 package dev.tidemark.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -44,7 +45,7 @@ public final class TreeFuzzer {
     changes.checkCurrent(new KeyInterval(new byte[] {1}, null));
     return List.of(
         changes.createWrite(true).encode(),
-        INTERSECTION.encode(),
+        MapRead.encodeAll(List.of(new MapRead(0, INTERSECTION, MapRead.PAGE, createDependents()))),
         nodes.nodes.get(MemoryNodes.ROOT_OID),
         nodes.nodes.get(MemoryNodes.ROOT_OID + 1));
   }
@@ -72,14 +73,33 @@ public final class TreeFuzzer {
     return true;
   }
 
+  private static DependentReads createDependents() {
+    EntryField field = new EntryField(EntryField.Part.VALUE, EntryField.STRING, EntryField.INTEGER);
+    MapQuery.Range suffixes = new MapQuery.Range(KeyInterval.ALL, true, 5);
+    return new DependentReads(
+        1, field, List.of(new DependentReads.Join(field, 0, suffixes, DependentReads.NONE)));
+  }
+
   private static boolean tryAsQuery(byte[] input) {
-    MapQuery query;
+    List<MapRead> reads;
     try {
-      query = MapQuery.decode(input);
+      reads = MapRead.decodeAll(input);
     } catch (IllegalArgumentException _) {
       return false;
     }
-    query.readPage(createTree(), MemoryNodes.ROOT_OID);
+    MemoryNodes nodes = createTree();
+    for (MapRead read : reads) {
+      TreeNode page = read.query().readPage(nodes, MemoryNodes.ROOT_OID);
+      for (int index = 0; index < page.getEntryCount(); index++) {
+        read.dependents().collectOids(page.getEntry(index), new LongArrayList());
+        for (DependentReads.Join join : read.dependents().joins()) {
+          MapQuery joined = join.createQuery(page.getEntry(index));
+          if (joined != null) {
+            joined.readPage(nodes, MemoryNodes.ROOT_OID);
+          }
+        }
+      }
+    }
     return true;
   }
 

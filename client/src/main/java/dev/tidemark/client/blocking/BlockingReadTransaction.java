@@ -18,7 +18,8 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.MapRead;
+import dev.tidemark.tree.TreeNode;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Adds waiting to a {@link Snapshot}. Cache hits stay on the calling thread. */
@@ -213,9 +215,14 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   /** See {@link Snapshot#fetchQuery}. */
-  final byte @Nullable [] fetchQuery(
-      long rootOid, MapQuery query, int maxNodeLevel, int referenceDepth) {
-    return await(snapshot.fetchQuery(rootOid, query, maxNodeLevel, referenceDepth)).page();
+  final @Nullable TreeNode fetchQuery(MapRead read) {
+    return await(snapshot.fetchQuery(read));
+  }
+
+  /** See {@link Snapshot#preload(IntFunction, List)}. */
+  final void preload(IntFunction<long[]> oidsByDepth, List<MapRead> ranges) {
+    awaitLease();
+    await(snapshot.preload(oidsByDepth, ranges));
   }
 
   @Override
@@ -302,7 +309,7 @@ class BlockingReadTransaction implements ReadTransaction {
     return readAhead;
   }
 
-  private <T> T await(CompletableFuture<T> reply) {
+  private <T extends @Nullable Object> T await(CompletableFuture<T> reply) {
     try {
       return Futures.await(reply);
     } catch (TidemarkException e) {

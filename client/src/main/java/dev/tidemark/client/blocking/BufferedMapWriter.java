@@ -29,6 +29,11 @@ final class BufferedMapWriter extends SnapshotMapReader implements MapWriter {
   }
 
   @Override
+  boolean showsStoredEntries() {
+    return changes.showsStoredEntries();
+  }
+
+  @Override
   @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
     return prepareRead().findEntry(key, _ -> stored.findEntry(key, referenceDepth));
   }

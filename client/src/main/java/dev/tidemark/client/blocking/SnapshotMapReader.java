@@ -96,6 +96,11 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
     return nodes.getReadCount();
   }
 
+  /** Returns false if the transaction has created, cleared or deleted the map. */
+  boolean showsStoredEntries() {
+    return true;
+  }
+
   // The next three methods may retain their arguments and the entries that they return.
 
   @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {

@@ -6,8 +6,9 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.session.LeafBudget;
-import dev.tidemark.protocol.Envelope;
+import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.MapRead;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeNode;
@@ -55,14 +56,25 @@ final class SnapshotNodes implements NodeSource {
     return snapshot.getLeafBudget(rootOid);
   }
 
-  /** Decodes the result of a query of the map {@code rootOid}, which is null if it is no tree. */
-  TreeNode decodePage(long rootOid, byte @Nullable [] envelope) {
+  /** Returns the page that a server answers {@code read} with. */
+  TreeNode fetchPage(MapRead read) {
+    TreeNode page = transaction.fetchQuery(read);
     readCount++;
-    if (envelope == null) {
-      getNode(rootOid); // Reports an absent root, or one that is no node.
-      throw new TidemarkException("The nodes of map " + rootOid + " do not form a tree");
+    if (page == null) {
+      getNode(read.rootOid()); // Reports an absent root, or one that is no node.
+      throw new TidemarkException("The nodes of map " + read.rootOid() + " do not form a tree");
     }
-    return NodeCodec.decode(Envelope.viewData(ByteBuffer.wrap(envelope)));
+    return page;
+  }
+
+  /** Returns the page of a join that covers the start of {@code unread}, or null. */
+  @Nullable TreeNode findFetchedPage(long rootOid, KeyInterval unread, boolean descending) {
+    TreeNode page = snapshot.findFetchedPage(rootOid, unread, descending);
+    if (page != null) {
+      transaction.awaitLease();
+      readCount++;
+    }
+    return page;
   }
 
   /** Returns the node if that needs no round trip. */

@@ -4,18 +4,18 @@ import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.session.LeafBudget;
-import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.tree.DependentReads;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.IntersectionCursor;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.MapRead;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeCursor;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,14 +43,17 @@ final class StoredEntries {
   private static final int MAX_REMEMBERED_KEYS = 4096;
   private static final int MAX_PRELOADED_ENTRIES = 256;
 
+  final BlockingReadTransaction transaction;
   private final MapHandle handle;
-  private final BlockingReadTransaction transaction;
   private final SnapshotNodes nodes;
   private final LeafBudget leafBudget;
 
   /** The lookups that pages answered. A write usually follows the read of its key. */
   private final NavigableMap<byte[], Optional<TreeEntry>> rememberedKeys =
       new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Whether the next leaf that is read was fetched ahead, and so is no hit. */
+  private boolean isLeafFetchedAhead;
 
   StoredEntries(MapHandle handle, BlockingReadTransaction transaction, SnapshotNodes nodes) {
     this.handle = handle;
@@ -65,6 +68,10 @@ final class StoredEntries {
       transaction.awaitLease();
       return preloadReferences(remembered == null ? null : remembered.orElse(null), referenceDepth);
     }
+    TreeNode joinedPage = nodes.findFetchedPage(handle.rootOid(), KeyInterval.ofKey(key), false);
+    if (joinedPage != null) {
+      return preloadReferences(joinedPage.findEntry(key), referenceDepth);
+    }
     boolean missed = false;
     long oid = handle.rootOid();
     for (int level = Integer.MAX_VALUE; ; ) {
@@ -72,11 +79,12 @@ final class StoredEntries {
       if (node == null) {
         missed = true;
         MapQuery query = new MapQuery.Keys(List.of(key));
+        DependentReads dependents = new DependentReads(referenceDepth, null, List.of());
         if (isReadByPage()) {
           forgetKeysIfFull();
-          return rememberKey(key, fetchPage(query, referenceDepth));
+          return rememberKey(key, fetchPage(query, dependents));
         }
-        node = fetchNode(oid, level, query, referenceDepth);
+        node = fetchNode(oid, level, query, dependents);
       }
       if (node.level() > level) {
         throw new TidemarkException("Node " + oid + " is not below its parent");
@@ -95,13 +103,58 @@ final class StoredEntries {
     return new QueryCursor(interval, null, nodes, descending, hint);
   }
 
+  /**
+   * Passes the entries of {@code range} to {@code entryConsumer}, as far as that needs no round
+   * trip. Returns the read of the others, or null if there are none.
+   */
+  @Nullable MapRead readLocally(
+      MapQuery.Range range, DependentReads dependents, Consumer<TreeEntry> entryConsumer) {
+    class LocalNodes implements NodeSource {
+      int remainingCount = range.maxEntries();
+      @Nullable MapRead missingRead;
+
+      @Override
+      public TreeNode getPathNode(long oid, int level, KeyInterval unread) {
+        TreeNode node = findLocalPathNode(oid, unread, range.descending());
+        if (node != null) {
+          return node;
+        }
+        MapQuery rest = new MapQuery.Range(unread, range.descending(), remainingCount);
+        int maxNodeLevel = isReadByPage() ? MapRead.PAGE : level;
+        missingRead =
+            new MapRead(handle.rootOid(), rest, maxNodeLevel, /* isOptional= */ true, dependents);
+        isLeafFetchedAhead |= !missingRead.isAnsweredByPage();
+        return TreeNode.EMPTY;
+      }
+
+      @Override
+      public TreeNode getNode(long oid) {
+        return nodes.getNode(oid);
+      }
+    }
+    LocalNodes source = new LocalNodes();
+    EntryCursor cursor =
+        new TreeCursor(
+            source, handle.rootOid(), range.interval().truncateBounds(), range.descending());
+    for (TreeEntry entry; source.remainingCount > 0 && (entry = cursor.readNext()) != null; ) {
+      source.remainingCount--;
+      entryConsumer.accept(entry);
+    }
+    return source.missingRead;
+  }
+
+  static int getExpectedCount(FetchHint hint) {
+    return hint.entryCount() == 0 ? DEFAULT_ENTRY_COUNT : hint.entryCount();
+  }
+
   /** Returns an ascending cursor that reads only pages, and so bypasses every cache. */
   EntryCursor openServerCursor(KeyInterval interval) {
     NodeSource pages =
         new NodeSource() {
           @Override
           public TreeNode getPathNode(long oid, int level, KeyInterval unread) {
-            return fetchPage(new MapQuery.Range(unread, false, MapQuery.MAX_PAGE_ENTRIES), 0);
+            return fetchPage(
+                new MapQuery.Range(unread, false, MapQuery.MAX_PAGE_ENTRIES), DependentReads.NONE);
           }
 
           @Override
@@ -180,7 +233,7 @@ final class StoredEntries {
         }
         batch.add(key);
       }
-      TreeNode page = fetchPage(new MapQuery.Keys(batch), 0);
+      TreeNode page = fetchPage(new MapQuery.Keys(batch), DependentReads.NONE);
       KeyInterval covered = new KeyInterval(page.lowKey(), page.highKey());
       while (!unknownKeys.isEmpty() && covered.contains(unknownKeys.first())) {
         pageConsumer.accept(unknownKeys.removeFirst(), page);
@@ -208,28 +261,34 @@ final class StoredEntries {
     return handle.uncached() ? null : nodes.findLocalNode(oid);
   }
 
+  /** The page of a join stands in for the root. */
+  private @Nullable TreeNode findLocalPathNode(long oid, KeyInterval unread, boolean descending) {
+    TreeNode page = oid == handle.rootOid() ? nodes.findFetchedPage(oid, unread, descending) : null;
+    return page != null ? page : findLocalNode(oid);
+  }
+
   private boolean isReadByPage() {
     return handle.uncached() || !leafBudget.allowsTransfer();
   }
 
   private void recordLeafRead(boolean missed) {
-    if (missed) {
+    if (missed || isLeafFetchedAhead) {
+      isLeafFetchedAhead = false;
       leafBudget.recordTransfer(nodes.getLastStartTid());
     } else {
       leafBudget.recordHit();
     }
   }
 
-  private TreeNode fetchPage(MapQuery query, int referenceDepth) {
-    byte[] page = transaction.fetchQuery(handle.rootOid(), query, Fetch.PAGE, referenceDepth);
-    return nodes.decodePage(handle.rootOid(), page);
+  private TreeNode fetchPage(MapQuery query, DependentReads dependents) {
+    return nodes.fetchPage(new MapRead(handle.rootOid(), query, MapRead.PAGE, dependents));
   }
 
   /** Returns the missing node {@code oid}, and fetches what {@code query} reads below it. */
-  private TreeNode fetchNode(long oid, int level, MapQuery query, int referenceDepth) {
+  private TreeNode fetchNode(long oid, int level, MapQuery query, DependentReads dependents) {
     // A load of a single leaf can share the request of another transaction.
-    if (level > 0 || referenceDepth > 0 || !(query instanceof MapQuery.Keys)) {
-      transaction.fetchQuery(handle.rootOid(), query, level, referenceDepth);
+    if (level > 0 || !dependents.isEmpty() || !(query instanceof MapQuery.Keys)) {
+      transaction.fetchQuery(new MapRead(handle.rootOid(), query, level, dependents));
     }
     return nodes.getNode(oid);
   }
@@ -246,7 +305,7 @@ final class StoredEntries {
     private final @Nullable KeyIntersection intersection;
     private final boolean descending;
     private final int expectedCount;
-    private final int referenceDepth;
+    private final ReadPlan plan;
     private final EntryCursor entries;
     private final Queue<TreeEntry> preloadedEntries = new ArrayDeque<>(0);
     private long readCount;
@@ -260,8 +319,8 @@ final class StoredEntries {
         FetchHint hint) {
       this.intersection = intersection;
       this.descending = descending;
-      expectedCount = hint.entryCount() == 0 ? DEFAULT_ENTRY_COUNT : hint.entryCount();
-      referenceDepth = hint.referenceDepth();
+      expectedCount = getExpectedCount(hint);
+      plan = ReadPlan.create(StoredEntries.this, hint);
       KeyInterval keys = interval.truncateBounds();
       entries =
           intersection == null || handle.uncached()
@@ -272,7 +331,7 @@ final class StoredEntries {
 
     @Override
     public @Nullable TreeEntry readNext() {
-      if (referenceDepth == 0) {
+      if (plan.dependents().isEmpty()) {
         return readStored();
       }
       if (preloadedEntries.isEmpty()) {
@@ -283,6 +342,13 @@ final class StoredEntries {
 
     @Override
     public TreeNode getPathNode(long oid, int level, KeyInterval unread) {
+      TreeNode page =
+          intersection == null && oid == handle.rootOid()
+              ? nodes.findFetchedPage(oid, unread, descending)
+              : null;
+      if (page != null) {
+        return noteReferences(page);
+      }
       TreeNode node = findLocalNode(oid);
       boolean expected = readCount < expectedCount;
       if (node == null) {
@@ -292,7 +358,7 @@ final class StoredEntries {
           return noteReferences(
               fetchPage(
                   intersection == null ? range : new MapQuery.Intersection(range, intersection),
-                  referenceDepth));
+                  plan.dependents()));
         }
         // Beyond what was expected, the tree cursor prefetches only the leaves that are missing.
         node =
@@ -301,7 +367,7 @@ final class StoredEntries {
                     oid,
                     level,
                     new MapQuery.Range(unread, descending, expected ? getPageSize() : 1),
-                    referenceDepth)
+                    plan.dependents())
                 : nodes.getNode(oid);
       }
       if (node.isLeaf() && readCount == 0) {
@@ -311,7 +377,8 @@ final class StoredEntries {
     }
 
     private TreeNode noteReferences(TreeNode leaf) {
-      if (referenceDepth == 0 && leaf.getEntryCount() >= ReadAhead.MIN_SEQUENCE_LENGTH) {
+      if (plan.dependents().referenceDepth() == 0
+          && leaf.getEntryCount() >= ReadAhead.MIN_SEQUENCE_LENGTH) {
         transaction
             .getReadAhead()
             .addSequence(
@@ -348,16 +415,18 @@ final class StoredEntries {
     }
 
     private void preloadEntries() {
-      LongArrayList oids = new LongArrayList();
+      boolean missedBefore = missed;
       for (int count = Math.min(getPageSize(), MAX_PRELOADED_ENTRIES); count > 0; count--) {
         TreeEntry entry = readStored();
         if (entry == null) {
           break;
         }
         preloadedEntries.add(entry);
-        oids.addElements(oids.size(), entry.referencedOids());
       }
-      transaction.preload(referenceDepth - 1, oids.toLongArray());
+      // A reply may omit dependents to bound its size, but it starts with those of its first entry.
+      if (missed == missedBefore || preloadedEntries.size() > 1) {
+        plan.preloadDependents(preloadedEntries);
+      }
     }
   }
 }

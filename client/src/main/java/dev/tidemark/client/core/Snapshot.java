@@ -6,6 +6,7 @@ import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.read.ByteLimit;
 import dev.tidemark.client.read.FetchOperation;
+import dev.tidemark.client.read.FetchedPages;
 import dev.tidemark.client.read.FetchedVersions;
 import dev.tidemark.client.read.LoadOperation;
 import dev.tidemark.client.read.SnapshotChoice;
@@ -14,7 +15,9 @@ import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.client.session.Session;
 import dev.tidemark.client.session.SnapshotPins;
 import dev.tidemark.client.session.SnapshotPoint;
+import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
@@ -22,14 +25,19 @@ import dev.tidemark.protocol.Message.FindEpoch;
 import dev.tidemark.protocol.Message.FoundEpoch;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapRead;
+import dev.tidemark.tree.NodeCodec;
+import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +60,7 @@ public sealed class Snapshot permits WritableSnapshot {
   final SnapshotPoint point;
   private final SnapshotPins.Pin pin;
   private @Nullable FetchedVersions fetched;
+  private @Nullable FetchedPages fetchedPages;
   private boolean cacheAdmission = true;
   private boolean recordingReads = true;
   private boolean closed;
@@ -203,13 +212,24 @@ public sealed class Snapshot permits WritableSnapshot {
 
   /** See {@code ReadTransaction.preload}. Returns the versions that it fetched. */
   public final CompletableFuture<List<Version>> preload(int referenceDepth, long... oids) {
+    return preload(depth -> depth == referenceDepth ? oids : AddedReferences.NONE, List.of());
+  }
+
+  /**
+   * Preloads the OIDs that {@code oidsByDepth} returns for each {@code referenceDepth}. Also sends
+   * {@code ranges}, whose pages {@link #findFetchedPage} then finds.
+   */
+  public final CompletableFuture<List<Version>> preload(
+      IntFunction<long[]> oidsByDepth, List<MapRead> ranges) {
     checkOpen();
     LongSet missingOids = new LongLinkedOpenHashSet(0);
     int missingDepth = 0;
-    long[] levelOids = oids;
+    LongArrayList referencedOids = new LongArrayList(0);
     // The references of an object that is here already are followed here.
-    for (int depth = referenceDepth; depth >= 0; depth--) {
-      LongArrayList referencedOids = new LongArrayList(0);
+    for (int depth = Limits.MAX_REFERENCE_DEPTH; depth >= 0; depth--) {
+      referencedOids.addElements(referencedOids.size(), oidsByDepth.apply(depth));
+      long[] levelOids = referencedOids.toLongArray();
+      referencedOids.clear();
       for (int index = 0;
           index < levelOids.length && missingOids.size() < MAX_PRELOADED_OIDS;
           index++) {
@@ -221,13 +241,17 @@ public sealed class Snapshot permits WritableSnapshot {
           addLocalReferences(oid, referencedOids);
         }
       }
-      levelOids = referencedOids.toLongArray();
     }
     // A single object gains nothing over its load, which other transactions can share.
-    return missingOids.size() < (missingDepth == 0 ? 2 : 1)
-        ? CompletableFuture.completedFuture(List.of())
-        : fetch(new Fetch(point.tid(), missingOids.toLongArray(), null, 0, missingDepth))
-            .thenApply(Fetched::versions);
+    if (ranges.isEmpty() && missingOids.size() < (missingDepth == 0 ? 2 : 1)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return fetch(missingOids.toLongArray(), missingDepth, ranges)
+        .thenApply(
+            reply -> {
+              keepFetched(reply, 0);
+              return reply.versions();
+            });
   }
 
   private void addLocalReferences(long oid, LongArrayList referencedOids) {
@@ -243,37 +267,56 @@ public sealed class Snapshot permits WritableSnapshot {
   }
 
   /**
-   * Has a server evaluate {@code query}; see {@link Fetch}. Later reads find the versions of the
-   * reply, which count as read only then.
+   * Has a server evaluate {@code read}. Later reads find the versions of the reply, which count as
+   * read only then, and the pages of its joins. Returns the query's page; that is null if {@code
+   * read} asks for nodes, or if the objects do not form a tree.
    */
-  public final CompletableFuture<Fetched> fetchQuery(
-      long rootOid, MapQuery query, int maxNodeLevel, int referenceDepth) {
+  public final CompletableFuture<@Nullable TreeNode> fetchQuery(MapRead read) {
     checkOpen();
-    if (maxNodeLevel == Fetch.PAGE) {
-      session.counters.misses.increment();
-    }
-    return fetch(
-        new Fetch(point.tid(), new long[] {rootOid}, query.encode(), maxNodeLevel, referenceDepth));
+    return fetch(AddedReferences.NONE, 0, List.of(read))
+        .thenApply(
+            reply -> {
+              boolean hasPage = read.isAnsweredByPage() && !reply.pages().isEmpty();
+              keepFetched(reply, hasPage ? 1 : 0);
+              return hasPage ? decodePage(reply.pages().getFirst()) : null;
+            });
+  }
+
+  /** See {@link FetchedPages#findPage}. The caller checks the lease. */
+  public final @Nullable TreeNode findFetchedPage(
+      long rootOid, KeyInterval unread, boolean descending) {
+    return fetchedPages == null ? null : fetchedPages.findPage(rootOid, unread, descending);
   }
 
   public final LeafBudget getLeafBudget(long rootOid) {
     return point.generation().getLeafBudget(rootOid, point.tid());
   }
 
-  private CompletableFuture<Fetched> fetch(Fetch request) {
-    return session
-        .submit(new FetchOperation(session, point, request, cacheAdmission))
-        .thenApply(this::keepVersions);
+  private CompletableFuture<Fetched> fetch(long[] oids, int referenceDepth, List<MapRead> reads) {
+    Fetch request = new Fetch(point.tid(), oids, referenceDepth, MapRead.encodeAll(reads));
+    return session.submit(new FetchOperation(session, point, request, cacheAdmission));
   }
 
-  private Fetched keepVersions(Fetched reply) {
+  /** Keeps the versions of {@code reply}, and its pages from {@code firstPageIndex}. */
+  private void keepFetched(Fetched reply, int firstPageIndex) {
     if (!reply.versions().isEmpty()) {
       if (fetched == null) {
         fetched = new FetchedVersions(session.watermark.getTid());
       }
       fetched.addVersions(reply.versions());
     }
-    return reply;
+    session.counters.misses.add(reply.pages().size());
+    for (int index = firstPageIndex; index < reply.pages().size(); index++) {
+      if (fetchedPages == null) {
+        fetchedPages = new FetchedPages();
+      }
+      Fetched.Page page = reply.pages().get(index);
+      fetchedPages.addPage(page.rootOid(), decodePage(page));
+    }
+  }
+
+  private static TreeNode decodePage(Fetched.Page page) {
+    return NodeCodec.decode(Envelope.viewData(ByteBuffer.wrap(page.envelope())));
   }
 
   /** Returns whether reading {@code oid} needs no round trip. It counts as no access. */

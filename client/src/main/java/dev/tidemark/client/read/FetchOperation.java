@@ -64,9 +64,11 @@ public final class FetchOperation extends ReadOperation<Fetched> {
   }
 
   private void acceptReply(Link link, Fetched reply) {
-    if (reply.page() != null && !Envelope.isIntact(reply.page())) {
-      throw new ProtocolViolation(
-          "the entries of map " + request.oids()[0] + " failed their checksum");
+    for (Fetched.Page page : reply.pages()) {
+      if (!Envelope.isIntact(page.envelope())) {
+        throw new ProtocolViolation(
+            "the entries of map " + page.rootOid() + " failed their checksum");
+      }
     }
     for (Version version : reply.versions()) {
       LoadRequest.checkCoversSnapshot(version, point.tid());
@@ -76,7 +78,7 @@ public final class FetchOperation extends ReadOperation<Fetched> {
             ? UnnamedVersions.install(session, link, reply.publishedTid(), reply.versions())
             : UnnamedVersions.accept(session, reply.publishedTid(), reply.versions());
     if (!failIfEnded(point.generation())) {
-      complete(new Fetched(reply.publishedTid(), versions, reply.page()));
+      complete(new Fetched(reply.publishedTid(), versions, reply.pages()));
     }
   }
 }

@@ -99,9 +99,9 @@ class UnnamedVersionsTest extends ScriptedSession {
     reconnect();
     Request<Fetch> repeated = server.expect(Fetch.class);
     invalidate(20, Y);
-    earlier.reply(lost, new Fetched(20, List.of(createVersion(Y)), null));
+    earlier.reply(lost, new Fetched(20, List.of(createVersion(Y))));
     assertThat(fetch).isNotDone();
-    server.reply(repeated, new Fetched(20, List.of(createVersion(X)), null));
+    server.reply(repeated, new Fetched(20, List.of(createVersion(X))));
 
     assertThat(fetch).isCompleted();
     expectMiss(begin(), Y, 20);
@@ -113,7 +113,7 @@ class UnnamedVersionsTest extends ScriptedSession {
     CompletableFuture<Version[]> load = old.load(X);
     Request<Load> request = server.expect(Load.class);
     invalidate(20, Y);
-    server.reply(request, new Fetched(START_TID, List.of(createVersion(Y)), null));
+    server.reply(request, new Fetched(START_TID, List.of(createVersion(Y))));
     replyOpen(request, X, 5);
 
     assertLoaded(load, X, 5);
@@ -148,7 +148,7 @@ class UnnamedVersionsTest extends ScriptedSession {
     Request<Fetch> request = startFetch(begin());
     Version damaged = createVersion(Y);
     damaged.envelope()[0] ^= 1;
-    server.reply(request, new Fetched(START_TID, List.of(createVersion(X), damaged), null));
+    server.reply(request, new Fetched(START_TID, List.of(createVersion(X), damaged)));
 
     assertThat(getStatistics().serving()).isFalse();
     assertThat(cache.contains(X, START_TID)).isFalse();
@@ -176,8 +176,7 @@ class UnnamedVersionsTest extends ScriptedSession {
   }
 
   private void replyWithY(Request<Fetch> request, long publishedTid) {
-    server.reply(
-        request, new Fetched(publishedTid, List.of(createVersion(X), createVersion(Y)), null));
+    server.reply(request, new Fetched(publishedTid, List.of(createVersion(X), createVersion(Y))));
   }
 
   private static Version createVersion(long oid) {

@@ -21,8 +21,9 @@ import java.util.function.UnaryOperator;
 public final class Publisher {
   private static final int LIST_SIZE = 10;
 
-  private static final Index<Article, String, Void> BY_SLUG =
-      Index.declareUnique("bySlug", Article.class, String.class, Article::slug);
+  private static final Index<Article, String, String> BY_SLUG =
+      Index.declareUnique("bySlug", Article.class, String.class, Article::slug)
+          .including(String.class, Article::section);
 
   private static final Index<Article, String, String> BY_SECTION =
       Index.declareNonUnique("bySection", Article.class, String.class, Article::section)
@@ -92,16 +93,20 @@ public final class Publisher {
     return getMember(snapshot, slug).value();
   }
 
+  /** Takes one round trip, which brings the article, its author and the titles. */
   public Page render(ObjectSnapshot snapshot, String slug) {
-    Article article = getArticle(snapshot, slug);
-    snapshot.prefetch(List.of(article.author()));
-    List<String> titles =
+    IndexQuery<Article, String, String> latest =
+        articles.select(snapshot, BY_SECTION).descending().limit(LIST_SIZE);
+    Article article =
         articles
-            .select(snapshot, BY_SECTION)
-            .equalTo(article.section())
-            .descending()
-            .limit(LIST_SIZE)
-            .listIncluded();
+            .select(snapshot, BY_SLUG)
+            .equalTo(slug)
+            .fetchReferences(1)
+            .join(Article::section, latest)
+            .findFirst()
+            .orElseThrow(() -> createNotFoundException(slug))
+            .value();
+    List<String> titles = latest.equalTo(article.section()).listIncluded();
     return new Page(article, snapshot.get(article.author()), titles);
   }
 
@@ -135,8 +140,10 @@ public final class Publisher {
   }
 
   private Member<Article> getMember(ObjectSnapshot snapshot, String slug) {
-    return articles
-        .find(snapshot, BY_SLUG, slug)
-        .orElseThrow(() -> new NoSuchElementException("No article has the slug " + slug));
+    return articles.find(snapshot, BY_SLUG, slug).orElseThrow(() -> createNotFoundException(slug));
+  }
+
+  private static NoSuchElementException createNotFoundException(String slug) {
+    return new NoSuchElementException("No article has the slug " + slug);
   }
 }

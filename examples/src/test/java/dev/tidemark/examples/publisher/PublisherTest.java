@@ -80,14 +80,14 @@ class PublisherTest {
   }
 
   @Test
-  void coldRenderTakesTwoRoundTripsAndWarmOneNone() {
+  void coldRenderTakesOneRoundTripAndWarmOneNone() {
     IntStream.range(0, 300).forEach(this::publishArticle);
     try (TidemarkClient reader = server.createClientBuilder().connect()) {
       reader.beginLatest().close();
       Publisher site = Publisher.open(reader);
-      site.getDatabase().read(snapshot -> snapshot.get(author));
       Runnable render = () -> site.getDatabase().read(snapshot -> site.render(snapshot, "a200"));
-      assertThat(countReadRequests(reader, render)).isEqualTo(2);
+      assertThat(countReadRequests(reader, render)).isEqualTo(1);
+      render.run(); // A joined range is cached at its second read.
       assertThat(countReadRequests(reader, render)).isZero();
       assertThat(
               countReadRequests(
@@ -98,7 +98,7 @@ class PublisherTest {
               countReadRequests(
                   reader,
                   () -> site.getDatabase().read(snapshot -> site.search(snapshot, "tide", "w3"))))
-          .isEqualTo(2);
+          .isEqualTo(1);
     }
   }
 

@@ -71,6 +71,8 @@ final class MessageDecoder {
   private static final Verdict[] VERDICTS = Verdict.values();
 
   /** Above the stated limit, so that a commit just over it is refused with the limit's name. */
+  private static final int MAX_FETCH_BYTES = 1 << 20;
+
   private static final int MAX_ELEMENTS = 2 * Limits.MAX_COMMIT_OBJECTS;
 
   private MessageDecoder() {}
@@ -124,12 +126,8 @@ final class MessageDecoder {
       case LOADED -> new Loaded(decodeVersions(in));
       case FETCH ->
           new Fetch(
-              in.getLong(),
-              in.getLongs(MAX_ELEMENTS),
-              in.getNullableBytes(),
-              in.getInt(),
-              in.getInt());
-      case FETCHED -> new Fetched(in.getLong(), decodeVersions(in), in.getNullableBytes());
+              in.getLong(), in.getLongs(MAX_ELEMENTS), in.getInt(), in.getBytes(MAX_FETCH_BYTES));
+      case FETCHED -> new Fetched(in.getLong(), decodeVersions(in), decodePages(in));
       case READ_REPORT ->
           new Message.ReadReport(
               in.getLongs(Message.ReadReport.MAX_OIDS),
@@ -213,6 +211,15 @@ final class MessageDecoder {
       versions.add(new Version(in.getLong(), in.getLong(), in.getLong(), in.getNullableBytes()));
     }
     return versions;
+  }
+
+  private static List<Fetched.Page> decodePages(FieldReader in) {
+    int count = in.getCount(Long.BYTES + Integer.BYTES, MAX_ELEMENTS);
+    List<Fetched.Page> pages = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      pages.add(new Fetched.Page(in.getLong(), in.getBytes(MAX_FETCH_BYTES)));
+    }
+    return pages;
   }
 
   private static Audit decodeAudit(FieldReader in) {

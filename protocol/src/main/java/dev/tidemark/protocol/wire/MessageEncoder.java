@@ -73,12 +73,12 @@ final class MessageEncoder {
           out.putEnum(MessageType.FETCH)
               .putLong(m.snapshotTid())
               .putLongs(m.oids())
-              .putBytes(m.query())
-              .putInt(m.maxNodeLevel())
-              .putInt(m.referenceDepth());
+              .putInt(m.referenceDepth())
+              .putBytes(m.mapReads());
       case Fetched m -> {
         encodeVersions(m.versions(), out.putEnum(MessageType.FETCHED).putLong(m.publishedTid()));
-        out.putBytes(m.page());
+        out.putInt(m.pages().size());
+        m.pages().forEach(page -> out.putLong(page.rootOid()).putBytes(page.envelope()));
       }
       case Invalidations m -> encodeInvalidations(m, out.putEnum(MessageType.INVALIDATIONS));
       case Vote m -> encodeVote(m, out.putEnum(MessageType.VOTE));

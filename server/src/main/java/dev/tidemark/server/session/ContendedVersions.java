@@ -61,6 +61,6 @@ final class ContendedVersions {
     boolean readable =
         state.findSnapshotError(publishedTid) == null
             && ImportGuard.findSnapshotRefusal(publishedTid, store, state) == null;
-    return readable && !versions.isEmpty() ? new Fetched(publishedTid, versions, null) : null;
+    return readable && !versions.isEmpty() ? new Fetched(publishedTid, versions) : null;
   }
 }

@@ -13,42 +13,56 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.tree.DependentReads;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.MapRead;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one {@link Fetch}: the nodes or the page of a query, or the named objects, and then the
- * objects that they refer to, nearest first (M6, M8). What does not fit is left to ordinary loads.
+ * Answers one {@link Fetch}: the nodes or the pages of its queries, and its objects, and then what
+ * depends on them, nearest first (M6, M8, M11). What does not fit is left to later requests.
  */
 final class FetchTask implements ReadTask {
-  private static final int MAX_VERSION_BYTES = 192 << 10;
+  private static final int MAX_REPLY_BYTES = 192 << 10;
   private static final int MAX_READ_OBJECTS = 1024;
+  private static final int MAX_READ_NODES = 2048;
+
+  /** The entries of one page, whose dependents have not been read. */
+  private record QueryResult(TreeNode page, DependentReads dependents) {}
 
   private final Fetch request;
-  private final @Nullable MapQuery query;
+  private final List<MapRead> mapReads;
   private final SessionContext context;
 
-  private FetchTask(Fetch request, @Nullable MapQuery query, SessionContext context) {
+  private FetchTask(Fetch request, List<MapRead> mapReads, SessionContext context) {
     this.request = request;
-    this.query = query;
+    this.mapReads = mapReads;
     this.context = context;
   }
 
   /** Queues {@code request}, whose snapshot may be at most {@code maxTid}, or returns a refusal. */
   static @Nullable Refused start(
       long requestId, Fetch request, long maxTid, SessionContext context, LoadQueue loads) {
-    Refused refusal = LoadQueue.findError(request.snapshotTid(), request.oids(), maxTid);
+    boolean hasOnlyQueries = request.oids().length == 0 && request.mapReads().length > 0;
+    Refused refusal =
+        hasOnlyQueries ? null : LoadQueue.findError(request.snapshotTid(), request.oids(), maxTid);
     if (refusal == null) {
       refusal =
           ImportGuard.findSnapshotRefusal(
@@ -63,20 +77,19 @@ final class FetchTask implements ReadTask {
           "referenceDepth is %s; it must be from 0 to %s"
               .formatted(request.referenceDepth(), Limits.MAX_REFERENCE_DEPTH));
     }
-    MapQuery query;
+    List<MapRead> mapReads;
     try {
-      query = request.query() == null ? null : MapQuery.decode(request.query());
+      mapReads = MapRead.decodeAll(request.mapReads());
     } catch (IllegalArgumentException e) {
       return new Refused(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    int requestBytes =
-        request.oids().length * Long.BYTES + (request.query() == null ? 0 : request.query().length);
+    int requestBytes = request.oids().length * Long.BYTES + request.mapReads().length;
     loads.addTask(
         requestId,
         request.snapshotTid(),
         maxTid,
         requestBytes,
-        new FetchTask(request, query, context));
+        new FetchTask(request, mapReads, context));
     return null;
   }
 
@@ -84,7 +97,7 @@ final class FetchTask implements ReadTask {
   public @Nullable Message run(VersionSource source) {
     try {
       Fetched reply = createReply(source);
-      context.counters().loads.add(reply.versions().size() + (reply.page() == null ? 0L : 1L));
+      context.counters().loads.add(reply.versions().size() + (long) reply.pages().size());
       return reply;
     } catch (NodeCachingStore.NotResidentException _) {
       return null;
@@ -95,45 +108,43 @@ final class FetchTask implements ReadTask {
     // Read before any object, so that every open range below is true at least up to it (I7).
     long publishedTid = context.tail().getLastTid();
     Reply reply = new Reply(source);
-    if (query == null) {
-      reply.addObjects(request.oids(), request.referenceDepth());
-      return new Fetched(publishedTid, reply.versions, null);
+    for (MapRead read : mapReads) {
+      if (!reply.isFull()) {
+        reply.addQuery(read);
+      }
     }
-    TreeNode page = readPage(query, reply);
-    if (page != null && request.referenceDepth() > 0) {
-      reply.addObjects(page.collectReferencedOids(), request.referenceDepth() - 1);
+    reply.addObjects(request.oids(), request.referenceDepth());
+    while (!reply.results.isEmpty() && !reply.isFull()) {
+      reply.addDependents(reply.results.remove());
     }
-    return new Fetched(
-        publishedTid,
-        reply.versions,
-        page == null || request.maxNodeLevel() != Fetch.PAGE
-            ? null
-            : Envelope.encode(NodeCodec.encode(page), AddedReferences.NONE));
+    return new Fetched(publishedTid, reply.versions, reply.pages);
   }
 
   /** Returns null unless the objects form a tree. Until a handover, clients may write any bytes. */
-  private @Nullable TreeNode readPage(MapQuery mapQuery, Reply reply) {
+  private @Nullable TreeNode readPage(MapRead read, Reply reply) {
     long tid = request.snapshotTid();
     NodeCachingStore store = context.environment().store();
     NodeSource nodes =
         reply.source.isBlocking() ? store.viewNodes(tid) : store.viewResidentNodes(tid);
     try {
-      return mapQuery.readPage(
-          oid -> {
-            reply.source.checkDeadline();
-            if (oid < 0 || oid > Limits.MAX_OID) {
-              throw new MalformedTreeException("a child has the OID " + oid);
-            }
-            if (reply.source.isBlocking() && isTooLargeForNode(oid)) {
-              throw new MalformedTreeException("object " + oid + " is too large for a node");
-            }
-            TreeNode node = nodes.getNode(oid);
-            if (node.level() <= request.maxNodeLevel()) {
-              reply.addVersion(oid);
-            }
-            return node;
-          },
-          request.oids()[0]);
+      return read.query()
+          .readPage(
+              oid -> {
+                reply.source.checkDeadline();
+                reply.readNodeCount++;
+                if (oid < 0 || oid > Limits.MAX_OID) {
+                  throw new MalformedTreeException("a child has the OID " + oid);
+                }
+                if (reply.source.isBlocking() && isTooLargeForNode(oid)) {
+                  throw new MalformedTreeException("object " + oid + " is too large for a node");
+                }
+                TreeNode node = nodes.getNode(oid);
+                if (node.level() <= read.maxNodeLevel()) {
+                  reply.addVersion(oid);
+                }
+                return node;
+              },
+              read.rootOid());
     } catch (MalformedTreeException | BufferUnderflowException | IllegalArgumentException _) {
       return null;
     }
@@ -149,15 +160,65 @@ final class FetchTask implements ReadTask {
     }
   }
 
-  /** The versions of one run. */
+  /** The versions and pages of one run. */
   private final class Reply {
     final VersionSource source;
     final List<Version> versions = new ArrayList<>(4);
+    final List<Fetched.Page> pages = new ArrayList<>(2);
+    final Queue<QueryResult> results = new ArrayDeque<>(2);
+    int readNodeCount;
     private final LongOpenHashSet readOids = new LongOpenHashSet(4);
     private int sizeBytes;
 
     Reply(VersionSource source) {
       this.source = source;
+    }
+
+    void addQuery(MapRead read) {
+      TreeNode page;
+      try {
+        page = readPage(read, this);
+      } catch (DamagedRecordException | UncheckedIOException e) {
+        if (!read.isOptional()) {
+          throw e;
+        }
+        return;
+      }
+      if (page != null && read.isAnsweredByPage()) {
+        byte[] envelope = Envelope.encode(NodeCodec.encode(page), AddedReferences.NONE);
+        pages.add(new Fetched.Page(read.rootOid(), envelope));
+        sizeBytes += envelope.length;
+      }
+      if (page != null && !read.dependents().isEmpty()) {
+        results.add(new QueryResult(page, read.dependents()));
+      }
+    }
+
+    void addDependents(QueryResult result) {
+      DependentReads dependents = result.dependents();
+      List<TreeEntry> entries = new ArrayList<>(result.page().getEntryCount());
+      LongArrayList oids = new LongArrayList();
+      for (int index = 0; index < result.page().getEntryCount(); index++) {
+        entries.add(result.page().getEntry(index));
+        dependents.collectOids(entries.getLast(), oids);
+      }
+      addObjects(oids.toLongArray(), dependents.referenceDepth() - 1);
+      for (DependentReads.Join join : dependents.joins()) {
+        addJoin(join, entries);
+      }
+    }
+
+    /** Reads one page for each distinct key of {@code entries}. */
+    private void addJoin(DependentReads.Join join, List<TreeEntry> entries) {
+      Set<ByteBuffer> lowKeys = new HashSet<>(2);
+      for (int index = 0; index < entries.size() && !isFull(); index++) {
+        MapQuery.Range range = join.createQuery(entries.get(index));
+        if (range != null && lowKeys.add(ByteBuffer.wrap(range.interval().lowKey()))) {
+          addQuery(
+              new MapRead(
+                  join.rootOid(), range, MapRead.PAGE, /* isOptional= */ true, join.dependents()));
+        }
+      }
     }
 
     /** Adds {@code oids}, and what {@code referenceDepth} references in a row lead to. */
@@ -200,8 +261,11 @@ final class FetchTask implements ReadTask {
       }
     }
 
-    private boolean isFull() {
-      return sizeBytes >= MAX_VERSION_BYTES || readOids.size() >= MAX_READ_OBJECTS;
+    boolean isFull() {
+      return sizeBytes >= MAX_REPLY_BYTES
+          || readOids.size() >= MAX_READ_OBJECTS
+          || readNodeCount >= MAX_READ_NODES
+          || pages.size() >= MapRead.MAX_COUNT;
     }
   }
 }

@@ -90,7 +90,7 @@ final class LoadPredictor {
     lastPredictedOid = versions.getFirst().oid();
     lastOid = versions.getLast().oid();
     context.counters().loads.add(versions.size());
-    return new Fetched(publishedTid, versions, null);
+    return new Fetched(publishedTid, versions);
   }
 
   private long findNextOid(long oid) {

@@ -2,10 +2,12 @@ package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.core.Snapshot;
-import dev.tidemark.protocol.Message.Fetch;
+import dev.tidemark.tree.DependentReads;
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapQuery;
+import dev.tidemark.tree.MapRead;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeCursor;
@@ -15,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -43,6 +46,7 @@ final class LoadedNodes implements NodeSource {
   private final Map<ByteBuffer, TreeNode> pagesByQuery = new HashMap<>();
   private final boolean readsPages;
   private final int pageSize;
+  private final DependentReads joins;
 
   LoadedNodes(Simulator simulator, Snapshot snapshot, MapHandle handle, Executor thread) {
     this.simulator = simulator;
@@ -52,6 +56,7 @@ final class LoadedNodes implements NodeSource {
     // Scans and exports also read the nodes of an uncached map.
     readsPages = simulator.random.isHit(handle.uncached() ? 0.7 : 0.2);
     pageSize = simulator.random.choose(2, 8, 100);
+    joins = simulator.random.isHit(0.3) ? createJoin() : DependentReads.NONE;
   }
 
   /** Runs {@code read} until it needs no further reply. */
@@ -96,8 +101,13 @@ final class LoadedNodes implements NodeSource {
   }
 
   private TreeNode getQueryNode(long oid, MapQuery query) {
+    TreeNode joinedPage = oid == handle.rootOid() ? findJoinedPage(query) : null;
+    if (joinedPage != null) {
+      simulator.count(Coverage.JOINED_PAGE);
+      return joinedPage;
+    }
     if (readsPages) {
-      TreeNode page = pagesByQuery.get(ByteBuffer.wrap(query.encode()));
+      TreeNode page = pagesByQuery.get(encodeQuery(query));
       if (page == null) {
         throw new MissException(() -> fetchPage(query));
       }
@@ -109,24 +119,56 @@ final class LoadedNodes implements NodeSource {
     return getNode(oid);
   }
 
+  private @Nullable TreeNode findJoinedPage(MapQuery query) {
+    if (!snapshot.isServing()) {
+      return null;
+    }
+    return query instanceof MapQuery.Range range
+        ? snapshot.findFetchedPage(handle.rootOid(), range.interval(), range.descending())
+        : snapshot.findFetchedPage(
+            handle.rootOid(), KeyInterval.ofKey(((MapQuery.Keys) query).keys().getFirst()), false);
+  }
+
+  /**
+   * Returns a join from each entry to the map's first or last entries. Values start with a zero
+   * byte, which is an empty string and the prefix of every key.
+   */
+  private DependentReads createJoin() {
+    MapQuery.Range suffixes =
+        new MapQuery.Range(
+            KeyInterval.ALL, simulator.random.isHit(0.3), simulator.random.choose(2, 8, 100));
+    EntryField prefix = new EntryField(EntryField.Part.VALUE, "", EntryField.STRING);
+    return new DependentReads(
+        0,
+        null,
+        List.of(new DependentReads.Join(prefix, handle.rootOid(), suffixes, DependentReads.NONE)));
+  }
+
+  private ByteBuffer encodeQuery(MapQuery query) {
+    return ByteBuffer.wrap(
+        MapRead.encodeAll(List.of(new MapRead(0, query, 0, DependentReads.NONE))));
+  }
+
+  private MapRead createRead(MapQuery query, int maxNodeLevel) {
+    return new MapRead(handle.rootOid(), query, maxNodeLevel, joins);
+  }
+
   private CompletableFuture<?> fetchPage(MapQuery query) {
     return snapshot
-        .fetchQuery(handle.rootOid(), query, Fetch.PAGE, 0)
+        .fetchQuery(createRead(query, MapRead.PAGE))
         .thenAccept(
-            reply -> {
+            page -> {
               simulator.count(Coverage.MAP_PAGE);
-              pagesByQuery.put(
-                  ByteBuffer.wrap(query.encode()),
-                  NodeEnvelopes.decodeNode(handle.rootOid(), reply.page()));
+              pagesByQuery.put(encodeQuery(query), Objects.requireNonNull(page));
             });
   }
 
   private CompletableFuture<?> fetchPath(long missingOid, MapQuery query) {
     return snapshot
-        .fetchQuery(handle.rootOid(), query, Integer.MAX_VALUE, 0)
+        .fetchQuery(createRead(query, Integer.MAX_VALUE))
         .thenComposeAsync(
-            reply -> {
-              if (reply.versions().size() > 1) {
+            _ -> {
+              if (missingOid != handle.rootOid() && snapshot.isLocal(missingOid)) {
                 simulator.count(Coverage.FETCHED_PATH);
               }
               return loadNode(missingOid);
