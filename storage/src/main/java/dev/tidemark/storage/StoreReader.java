@@ -1,14 +1,19 @@
 package dev.tidemark.storage;
 
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of an {@link ObjectStore}, for any thread. */
 public interface StoreReader {
   /** {@link #loadIfResident} reads no version above this size into the heap. */
   int MAX_RESIDENT_BYTES = 64 << 10;
+
+  /** The result of {@link #visitIndexPage} after the last object. */
+  long END_OF_INDEX = -1;
 
   /** Returns the TID of the last applied commit, or 0. */
   long getLastTid();
@@ -61,6 +66,30 @@ public interface StoreReader {
    */
   default long estimateLoadBytes(long oid, long snapshotTid) {
     return 0;
+  }
+
+  /**
+   * Passes the next existing objects from {@code firstOid} on to {@code visitor}, in ascending
+   * order, and returns the next call's {@code firstOid} or {@link #END_OF_INDEX}. May wait for the
+   * disk.
+   */
+  default long visitIndexPage(long firstOid, IndexVisitor visitor) {
+    long[] oids = listOids(firstOid, Long.MAX_VALUE, Limits.MAX_REQUEST_OIDS);
+    for (long oid : oids) {
+      long tid = getCurrentTid(oid);
+      if (tid > 0) {
+        visitor.visitObject(oid, tid, getCurrentKind(oid), estimateLoadBytes(oid, tid));
+      }
+    }
+    return oids.length == 0 ? END_OF_INDEX : oids[oids.length - 1] + 1;
+  }
+
+  /**
+   * Passes the current versions of {@code oids} to {@code visitor}, in the order that reads
+   * fastest. Returns the OIDs that only {@link #load} can answer. May wait for the disk.
+   */
+  default long[] visitCurrentVersions(long[] oids, Consumer<Version> visitor) {
+    return oids;
   }
 
   /** Returns a shortcut to the writes of consecutive commits. The default finds none. */

@@ -112,6 +112,14 @@ public final class HistoryCommands {
           return new byte[0];
         });
     commands.register(
+        UsagePages.COMMAND,
+        Role.READ,
+        PAGE_MEMORY_BYTES,
+        body ->
+            Json.encode(
+                UsagePages.answerRequest(
+                    replica.get().getStore(), Json.decode(body, UsagePages.Request.class))));
+    commands.register(
         RangeVerifier.COMMAND,
         Role.ADMIN,
         body -> {

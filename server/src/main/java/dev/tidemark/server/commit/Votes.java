@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ final class Votes {
                 .formatted(
                     context.settings().voteTimeout().toMillis(),
                     Limits.MAX_VOTE_DURATION.toSeconds()));
-    this.handovers = new MapHandovers(context, conflictIndex, this::voteForHandover);
+    this.handovers = new MapHandovers(context, conflictIndex, this::voteAsPrimary);
     this.waitTimeoutNanos =
         Math.max(
             context.settings().voteTimeout().toNanos(), Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos());
@@ -155,7 +156,14 @@ final class Votes {
     commits.clear();
   }
 
-  private void voteForHandover(Footprint footprint, Consumer<PrimaryReply> reply) {
+  /** Returns a test of whether all votes that are open now have ended. */
+  BooleanSupplier createBarrier() {
+    long lastSequence = voteCount;
+    return () -> commits.isEmpty() || commits.values().iterator().next().sequence > lastSequence;
+  }
+
+  /** Takes a vote that the primary has made itself. */
+  void voteAsPrimary(Footprint footprint, Consumer<PrimaryReply> reply) {
     Vote vote = footprint.vote();
     long heapBytes = CommitCost.computeHeapBytes(RequestSize.measure(vote), List.of());
     DecodedRequest decoded =

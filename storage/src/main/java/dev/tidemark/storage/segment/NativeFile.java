@@ -36,6 +36,7 @@ final class NativeFile implements StoreFile {
   private static final int O_CREAT_EXCL = 0xc0;
   private static final int FILE_MODE = 0666;
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_WILLNEED = 3;
   private static final int RWF_NOWAIT = 8;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
@@ -85,6 +86,11 @@ final class NativeFile implements StoreFile {
   @Override
   public void disableReadahead() {
     FADVISE.call(descriptor, 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  @Override
+  public void prefetchBytes(long offset, long length) {
+    FADVISE.call(descriptor, offset, length, POSIX_FADV_WILLNEED);
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.IndexVisitor;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
@@ -138,6 +140,27 @@ final class ObjectIndex {
       }
     }
     return oids.toLongArray();
+  }
+
+  /** Implements {@link StoreReader#visitIndexPage}. */
+  long visitPage(long firstOid, IndexVisitor visitor) {
+    Long number = pageNumbers.ceiling(firstOid >>> IndexPage.SLOT_BITS);
+    if (number == null) {
+      return StoreReader.END_OF_INDEX;
+    }
+    IndexPage page = Objects.requireNonNull(pages.get(number));
+    long endOid = (number + 1) << IndexPage.SLOT_BITS;
+    for (long oid = Math.max(firstOid, endOid - IndexPage.SLOT_COUNT); oid < endOid; oid++) {
+      long tid = page.getTid(oid);
+      if (tid > 0) {
+        long address = page.getAddress(oid);
+        IndexPage chainPage = RecordAddress.isPatch(address) ? findPageOfKey(~oid) : null;
+        long wholeAddress = chainPage == null ? address : chainPage.getAddress(~oid);
+        visitor.visitObject(
+            oid, tid, page.getKind(oid), RecordAddress.getRoundedBytes(wholeAddress));
+      }
+    }
+    return endOid;
   }
 
   /** Passes every OID that has an entry to {@code visitor}, in ascending order. */

@@ -154,6 +154,21 @@ final class Segment {
     }
   }
 
+  /** See {@link StoreFile#prefetchBytes}. It does nothing until a read has opened the file. */
+  void prefetchBytes(long offset, long length) {
+    long stamp = closeLock.tryReadLock();
+    if (stamp != 0) {
+      try {
+        StoreFile openFile = file;
+        if (openFile != null) {
+          openFile.prefetchBytes(offset, length);
+        }
+      } finally {
+        closeLock.unlockRead(stamp);
+      }
+    }
+  }
+
   private long readFile(MemorySegment target, long offset, boolean blocking) {
     if (blocking) {
       return getFile().readBytes(target, offset);

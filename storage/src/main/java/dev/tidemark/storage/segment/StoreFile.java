@@ -28,6 +28,9 @@ interface StoreFile extends AutoCloseable {
 
   void disableReadahead();
 
+  /** Starts to read a range into the page cache, without waiting for it. */
+  default void prefetchBytes(long offset, long length) {}
+
   /** Sends a range to the device, and waits for it if {@code wait}. It does not make it durable. */
   void startWriteBack(long offset, long length, boolean wait);
 

@@ -37,6 +37,7 @@ public final class ConflictIndex {
   private static final int HEAP_BYTES_PER_VERSION_BYTE = 1024;
 
   private final LockTable lockTable = new LockTable();
+  private final GarbageGuard garbageGuard = new GarbageGuard();
   private final ValidationContext context;
   private final ObjectStore store;
   private final RecentCommits recentCommits;
@@ -78,10 +79,19 @@ public final class ConflictIndex {
     return recentKeys;
   }
 
+  public GarbageGuard getGarbageGuard() {
+    return garbageGuard;
+  }
+
   /** Returns a rejection that is final with or without the locks, or null. It reads no disk. */
   public @Nullable PrimaryReply findEarlyRejection(Footprint footprint) {
-    return VoteValidation.findRejection(
-        footprint, store, recentCommits, recentKeys, context.state().get());
+    if (garbageGuard.isExempt(footprint.vote())) {
+      return null;
+    }
+    PrimaryReply rejection =
+        VoteValidation.findRejection(
+            footprint, store, recentCommits, recentKeys, context.state().get());
+    return rejection != null ? rejection : garbageGuard.findRejection(footprint);
   }
 
   /**
@@ -146,15 +156,21 @@ public final class ConflictIndex {
     recentKeys.recordEveryKey(newestTid, rootOid);
   }
 
-  /** Returns the declared targets that would not exist after the commit. */
+  /**
+   * Returns the declared targets that would not exist after the commit. Where that is allowed, it
+   * returns those that were deleted after the snapshot, since the client may have seen them exist.
+   */
   private LongSet findAbsentTargets(Footprint footprint) {
     Vote vote = footprint.vote();
-    if (vote.addedReferences().length == 0 || vote.danglingAllowed()) {
+    if (vote.addedReferences().length == 0) {
       return LongSets.EMPTY_SET;
     }
     LongSet absentTargets = new LongOpenHashSet(0);
     for (long oid : vote.addedReferences()) {
-      if (store.getCurrentTid(oid) <= 0 || footprint.deletesObject(oid)) {
+      long currentTid = store.getCurrentTid(oid);
+      if (vote.danglingAllowed()
+          ? -currentTid > vote.snapshotTid()
+          : currentTid <= 0 || footprint.deletesObject(oid)) {
         absentTargets.add(oid);
       }
     }

@@ -1,0 +1,34 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.TidemarkClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Where an indexed collection is stored, for tools that measure its space.
+ *
+ * @param oid its definitions, to which every member refers
+ * @param memberMapOid the root of the map that lists its members
+ * @param indexNamesByRootOid an index that is being dropped may share its name with another
+ */
+public record CollectionLayout(
+    String name, long oid, long memberMapOid, Map<Long, String> indexNamesByRootOid) {
+  /** Returns the collections that have a name, in its order. */
+  public static List<CollectionLayout> listLayouts(TidemarkClient client) {
+    List<CollectionLayout> layouts = new ArrayList<>();
+    try (ObjectSnapshot snapshot = ObjectDatabase.open(client).beginLatest()) {
+      for (Map.Entry<String, Ref<?>> root : snapshot.getRoots().entrySet()) {
+        long oid = root.getValue().oid();
+        if (ObjectHeader.isCollection(snapshot.unwrap().loadVersion(oid))) {
+          StoredCollection stored = CollectionVersion.getVersion(snapshot, oid).stored;
+          Map<Long, String> indexNames = new LinkedHashMap<>();
+          stored.indexes().forEach(index -> indexNames.put(index.root().oid(), index.name()));
+          layouts.add(new CollectionLayout(root.getKey(), oid, stored.members().oid(), indexNames));
+        }
+      }
+    }
+    return layouts;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tidemark.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server can tell about an object of the typed layer without a CBOR parser. The methods read
+ * the remaining bytes of their argument, and do not move its position.
+ *
+ * <pre>
+ * tag 55799  [formatVersion, typeName, ...]
+ * </pre>
+ */
+public final class TypedData {
+  private static final int SELF_DESCRIBED_TAG = 0xd9d9f7;
+  private static final int NAME_INDEX = 5;
+  private static final int TEXT_TYPE = 0x60;
+  private static final int ONE_BYTE_LENGTH = 24;
+
+  /** The encoding of CBOR's tag 39, which precedes every reference. */
+  private static final short REFERENCE_TAG = (short) 0xd827;
+
+  private TypedData() {}
+
+  /** Returns null if the data is no typed object, or its type's name exceeds 255 bytes. */
+  public static @Nullable String findTypeName(ByteBuffer data) {
+    ByteBuffer bytes = data.slice();
+    if (bytes.limit() <= NAME_INDEX + 1 || bytes.getInt(0) >>> Byte.SIZE != SELF_DESCRIBED_TAG) {
+      return null;
+    }
+    int length = Byte.toUnsignedInt(bytes.position(NAME_INDEX).get()) - TEXT_TYPE;
+    if (length < 0 || length > ONE_BYTE_LENGTH) {
+      return null;
+    }
+    length = length == ONE_BYTE_LENGTH ? Byte.toUnsignedInt(bytes.get()) : length;
+    return length > bytes.remaining()
+        ? null
+        : UTF_8.decode(bytes.limit(bytes.position() + length)).toString();
+  }
+
+  /** Returns whether the data is a typed object that cannot hold a reference. */
+  public static boolean lacksReferences(ByteBuffer data) {
+    if (findTypeName(data) == null) {
+      return false;
+    }
+    for (int index = data.position(); index + Short.BYTES <= data.limit(); index++) {
+      if (data.getShort(index) == REFERENCE_TAG) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,284 @@
+package dev.tidemark.server.commit.collection;
+
+import dev.tidemark.protocol.BlobManifest;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.GarbageReport.Phase;
+import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.StoreReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One garbage collection on the primary (G1 to G3). The commit scheduler owns it, and lends its
+ * {@link GarbageSearch} to one background step at a time.
+ *
+ * <pre>
+ * mark -&gt; guard the candidates -&gt; await the open votes -&gt; mark what was used -&gt; retire -&gt; sweep
+ * </pre>
+ *
+ * <p>Every vote either ends before the last marking reads the commits, or is validated under the
+ * guard. So the retirement never has to be repeated, and it delays only votes that use a candidate.
+ */
+final class CollectionRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CollectionRun.class);
+  private static final long VOTE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final CollectionContext context;
+  private final StoreReader store;
+  private long runId;
+  private GarbageReport report;
+  private @Nullable Refused refusal;
+
+  /** Whether the marking stops after its current step. Later phases always complete. */
+  private boolean paused;
+
+  /** The next step of a marking that has stopped. */
+  private @Nullable Runnable pausedStep;
+
+  CollectionRun(CollectionContext context, long runId, long snapshotTid) {
+    this.context = context;
+    this.store = context.getStore();
+    this.runId = runId;
+    report = new GarbageReport(Phase.MARKING, snapshotTid, 0, 0, 0, 0, 0);
+  }
+
+  void startMarking(GarbageOptions options) {
+    GarbageSearch search = new GarbageSearch(context, options, report.snapshotTid());
+    completePass(search, options.dryRun() ? this::finish : () -> guardCandidates(search));
+  }
+
+  /** Continues the sweep of an earlier primary. No vote passes until its set is read. */
+  void resumeSweep() {
+    report = report.withPhase(Phase.SWEEPING);
+    context.guard().guardCandidates(_ -> true);
+    long lastTid = context.getState().getLastTid();
+    context.runInBackground(
+        () -> {
+          try {
+            RetiredSet set = RetiredSet.readFrom(store, lastTid);
+            return () -> startSweep(set, store.getCurrentTid(GarbageOptions.FIRST_RETIRED_SET_OID));
+          } catch (DamagedRecordException damage) {
+            LOGGER.error(
+                "The retired set is dropped; run 'tidemark gc' again: {}", damage.getMessage());
+            return () -> {
+              context.guard().guardCandidates(_ -> false);
+              deleteRetiredSet();
+            };
+          }
+        });
+  }
+
+  long getRunId() {
+    return runId;
+  }
+
+  GarbageReport getReport() {
+    return report;
+  }
+
+  @Nullable Refused getRefusal() {
+    return refusal;
+  }
+
+  boolean hasEnded() {
+    return report.phase() == Phase.DONE;
+  }
+
+  /** Returns whether it has stopped between two steps, and can be dropped. */
+  boolean isPaused() {
+    return pausedStep != null;
+  }
+
+  void setPaused(boolean isPaused) {
+    paused = isPaused;
+    Runnable step = pausedStep;
+    if (!paused && step != null) {
+      pausedStep = null;
+      step.run();
+    }
+  }
+
+  private void completePass(GarbageSearch search, Runnable onComplete) {
+    Phase phase = report.phase();
+    if (paused && phase == Phase.MARKING) {
+      pausedStep = () -> completePass(search, onComplete);
+      return;
+    }
+    runStep(
+        () -> {
+          boolean complete = search.advancePass();
+          GarbageReport progress = search.createReport(phase);
+          return () -> {
+            report = progress;
+            if (complete) {
+              onComplete.run();
+            } else {
+              completePass(search, onComplete);
+            }
+          };
+        });
+  }
+
+  /** Like {@link CollectionContext#runInBackground}, for work that reads at the snapshot. */
+  private void runStep(Supplier<Runnable> work) {
+    long snapshotTid = report.snapshotTid();
+    context.runInBackground(
+        () -> {
+          Runnable next;
+          try {
+            next = work.get();
+          } catch (Marker.RefusalException e) {
+            next = () -> fail(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+          } catch (DamagedRecordException | UncheckedIOException e) {
+            context.validation().damagedRecordCount().increment();
+            next = () -> fail(ErrorCode.DAMAGED_RECORD, String.valueOf(e.getMessage()));
+          }
+          // The reads are arbitrary if a trim of the history has passed the snapshot.
+          Refused tooOld = context.getState().findSnapshotError(snapshotTid);
+          return tooOld == null ? next : () -> fail(tooOld.code(), tooOld.reason());
+        });
+  }
+
+  private void guardCandidates(GarbageSearch search) {
+    if (report.garbageCount() == 0) {
+      finish();
+      return;
+    }
+    report = report.withPhase(Phase.RETIRING);
+    context.guard().guardCandidates(search.getGarbageOids()::containsOid);
+    awaitVotes(context.voteBarrier().get(), search);
+  }
+
+  private void awaitVotes(BooleanSupplier haveEnded, GarbageSearch search) {
+    if (haveEnded.getAsBoolean()) {
+      search.startCatchUp();
+      completePass(search, () -> prepareRetirement(search.getGarbageOids()));
+    } else {
+      context.runAfter(VOTE_POLL_NANOS, () -> awaitVotes(haveEnded, search));
+    }
+  }
+
+  private void prepareRetirement(OidBitmap garbageOids) {
+    if (garbageOids.isEmpty()) {
+      finish();
+      return;
+    }
+    context.guard().guardCandidates(garbageOids::containsOid);
+    RetiredSet set = new RetiredSet(runId, report, garbageOids);
+    runStep(
+        () -> {
+          List<Write> writes = set.encodeWrites();
+          return () -> retireGarbage(set, writes);
+        });
+  }
+
+  private void retireGarbage(RetiredSet set, List<Write> writes) {
+    commitWrites(
+        GarbageOptions.LABEL,
+        writes,
+        reply -> {
+          if (reply instanceof Saved saved) {
+            startSweep(set, saved.tid());
+          } else if (reply instanceof Refused(ErrorCode code, String reason, _)
+              && (code == ErrorCode.DISK_FULL || code == ErrorCode.INVALID_REQUEST)) {
+            fail(code, reason);
+          } else {
+            context.runAfter(RETRY_DELAY_NANOS, () -> retireGarbage(set, writes));
+          }
+        });
+  }
+
+  private void startSweep(RetiredSet set, long retiredTid) {
+    runId = set.runId();
+    report = set.report().withPhase(Phase.SWEEPING);
+    context.guard().guardRetired(set.oids()::containsOid, retiredTid);
+    sweepFrom(set.oids(), 0);
+  }
+
+  private void sweepFrom(OidBitmap retiredOids, long firstOid) {
+    context.runInBackground(
+        () -> {
+          LongArrayList oids = retiredOids.listOids(firstOid, context.getSweepStepOids());
+          if (oids.isEmpty()) {
+            return this::deleteRetiredSet;
+          }
+          // Chunks have their own label, so that the readers of changes can skip them.
+          List<Write> chunkDeletes =
+              createDeletes(
+                  oids.longStream()
+                      .filter(oid -> store.getCurrentKind(oid) == ObjectKind.BLOB_CHUNK));
+          if (!chunkDeletes.isEmpty()) {
+            return () ->
+                commitUntilSaved(
+                    BlobManifest.LABEL, chunkDeletes, () -> sweepFrom(retiredOids, firstOid));
+          }
+          List<Write> deletes =
+              createDeletes(oids.longStream().filter(oid -> store.getCurrentTid(oid) > 0));
+          Runnable next =
+              () -> {
+                report = report.withProgress(Phase.SWEEPING, report.sweptCount() + oids.size());
+                sweepFrom(retiredOids, oids.getLong(oids.size() - 1) + 1);
+              };
+          return deletes.isEmpty()
+              ? next
+              : () -> commitUntilSaved(GarbageOptions.LABEL, deletes, next);
+        });
+  }
+
+  private void deleteRetiredSet() {
+    commitUntilSaved(
+        GarbageOptions.LABEL, createDeletes(RetiredSet.streamStoredOids(store)), this::finish);
+  }
+
+  private static List<Write> createDeletes(LongStream oids) {
+    return oids.mapToObj(oid -> new Write(oid, Write.BLIND, null)).toList();
+  }
+
+  private void commitUntilSaved(String label, List<Write> writes, Runnable onSaved) {
+    commitWrites(
+        label,
+        writes,
+        reply -> {
+          if (reply instanceof Saved) {
+            onSaved.run();
+          } else {
+            context.runAfter(RETRY_DELAY_NANOS, () -> commitUntilSaved(label, writes, onSaved));
+          }
+        });
+  }
+
+  /** Within its term, a commit that is not reported as saved never will be. */
+  private void commitWrites(String label, List<Write> writes, Consumer<PrimaryReply> reply) {
+    context.guard().exemptWrites(writes);
+    context
+        .committer()
+        .commitWrites(label, writes, outcome -> context.runAfter(0, () -> reply.accept(outcome)));
+  }
+
+  private void fail(ErrorCode code, String reason) {
+    refusal = new Refused(code, "Nothing was collected. " + reason);
+    finish();
+  }
+
+  private void finish() {
+    context.guard().releaseObjects();
+    report = report.withPhase(Phase.DONE);
+  }
+}

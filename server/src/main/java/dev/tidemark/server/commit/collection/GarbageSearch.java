@@ -1,0 +1,120 @@
+package dev.tidemark.server.commit.collection;
+
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.GarbageReport.Phase;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.storage.StoreReader;
+
+/**
+ * Finds the objects that the {@link Marker} does not reach, in bounded steps. One thread uses it at
+ * a time. It makes two passes: the first finds candidates while commits may still use them, and the
+ * second drops those that were used.
+ */
+final class GarbageSearch {
+  private enum Stage {
+    FINDING_ROOTS,
+    MARKING,
+    /** Reads the commits that were made during the marking. */
+    CATCHING_UP,
+    LISTING,
+    COMPLETE
+  }
+
+  private final CollectionContext context;
+  private final StoreReader store;
+  private final Marker marker;
+  private final long snapshotTid;
+  private Stage stage = Stage.FINDING_ROOTS;
+  private long markedTid;
+
+  /** An object that was written after this TID is no candidate. */
+  private long candidateTid = Long.MAX_VALUE;
+
+  private long nextIndexOid;
+  private long objectCount;
+  private OidBitmap garbageOids = new OidBitmap();
+  private long garbageCount;
+  private long garbageBytes;
+
+  GarbageSearch(CollectionContext context, GarbageOptions options, long snapshotTid) {
+    this.context = context;
+    this.store = context.getStore();
+    this.snapshotTid = snapshotTid;
+    markedTid = context.getState().getLastTid();
+    marker =
+        new Marker(
+            store,
+            context.validation().changeLog(),
+            snapshotTid,
+            markedTid,
+            options.importedReferencesVerified(),
+            context.getTraceStepOids());
+  }
+
+  /** Does one step, and returns whether the pass is complete. */
+  boolean advancePass() {
+    switch (stage) {
+      case FINDING_ROOTS -> {
+        nextIndexOid = store.visitIndexPage(nextIndexOid, this::markIfRoot);
+        if (nextIndexOid == StoreReader.END_OF_INDEX) {
+          stage = Stage.MARKING;
+        }
+      }
+      case MARKING -> {
+        if (marker.advanceTo(markedTid)) {
+          startCatchUp();
+        }
+      }
+      case CATCHING_UP -> {
+        if (marker.advanceTo(markedTid)) {
+          candidateTid = Math.min(candidateTid, markedTid);
+          nextIndexOid = 0;
+          garbageOids = new OidBitmap();
+          garbageCount = 0;
+          garbageBytes = 0;
+          stage = Stage.LISTING;
+        }
+      }
+      case LISTING -> {
+        nextIndexOid = store.visitIndexPage(nextIndexOid, this::addIfGarbage);
+        if (nextIndexOid == StoreReader.END_OF_INDEX) {
+          stage = Stage.COMPLETE;
+        }
+      }
+      case COMPLETE -> throw new IllegalStateException("The pass is complete");
+    }
+    return stage == Stage.COMPLETE;
+  }
+
+  /** Starts a pass over the commits up to now. Its garbage is a subset of the last pass's. */
+  void startCatchUp() {
+    markedTid = context.getState().getLastTid();
+    stage = Stage.CATCHING_UP;
+  }
+
+  /** Returns the result of a complete pass, which never changes afterwards. */
+  OidBitmap getGarbageOids() {
+    return garbageOids;
+  }
+
+  GarbageReport createReport(Phase phase) {
+    return new GarbageReport(
+        phase, snapshotTid, objectCount, marker.getTracedCount(), garbageCount, garbageBytes, 0);
+  }
+
+  private void markIfRoot(long oid, long tid, ObjectKind kind, long sizeBytes) {
+    objectCount++;
+    if (oid == 0 || kind == ObjectKind.BLOB_UPLOAD) {
+      marker.markObject(oid);
+    }
+  }
+
+  private void addIfGarbage(long oid, long tid, ObjectKind kind, long sizeBytes) {
+    if (tid <= candidateTid && !marker.isMarked(oid)) {
+      garbageOids.addOid(oid);
+      garbageCount++;
+      garbageBytes += sizeBytes;
+    }
+  }
+}

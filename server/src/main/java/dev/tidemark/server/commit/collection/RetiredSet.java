@@ -1,0 +1,98 @@
+package dev.tidemark.server.commit.collection;
+
+import static dev.tidemark.protocol.GarbageOptions.END_RETIRED_SET_OID;
+import static dev.tidemark.protocol.GarbageOptions.FIRST_RETIRED_SET_OID;
+
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.GarbageReport.Phase;
+import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.StoreReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+
+/**
+ * The garbage of one run (G2). It is stored as ordinary objects under reserved OIDs, so the log,
+ * store copies and backups carry it like any data. Immutable.
+ *
+ * <pre>
+ * first object:  version:1  runId:8  snapshotTid:8  objectCount:8  tracedCount:8  garbageCount:8  garbageBytes:8
+ * next objects:  (pageNumber:8  bits:16384) ...
+ * </pre>
+ */
+record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
+  private static final byte VERSION = 1;
+  private static final int PAGES_PER_OBJECT = 16;
+
+  /** Returns the writes that store it. */
+  List<Write> encodeWrites() {
+    ByteBuffer header = ByteBuffer.allocate(1 + 6 * Long.BYTES).put(VERSION).putLong(runId);
+    header.putLong(report.snapshotTid()).putLong(report.objectCount());
+    header.putLong(report.tracedCount()).putLong(report.garbageCount());
+    List<Write> writes = new ArrayList<>();
+    addWrite(writes, header.putLong(report.garbageBytes()).array());
+    long[] pageNumbers = oids.listPageNumbers();
+    for (int firstIndex = 0; firstIndex < pageNumbers.length; firstIndex += PAGES_PER_OBJECT) {
+      int pageCount = Math.min(PAGES_PER_OBJECT, pageNumbers.length - firstIndex);
+      ByteBuffer data = ByteBuffer.allocate(pageCount * OidBitmap.ENCODED_PAGE_BYTES);
+      for (int index = 0; index < pageCount; index++) {
+        oids.writePage(pageNumbers[firstIndex + index], data);
+      }
+      addWrite(writes, data.array());
+    }
+    return writes;
+  }
+
+  /** Reads the set that exists at {@code tid}, which is the last one. */
+  static RetiredSet readFrom(StoreReader store, long tid) {
+    ByteBuffer header = loadData(store, FIRST_RETIRED_SET_OID, tid);
+    byte version = header.get();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "The retired set has version %s; this server reads %s".formatted(version, VERSION));
+    }
+    OidBitmap oids = new OidBitmap();
+    for (long oid : streamStoredOids(store).skip(1).toArray()) {
+      for (ByteBuffer data = loadData(store, oid, tid); data.hasRemaining(); ) {
+        oids.readPage(data);
+      }
+    }
+    return new RetiredSet(
+        header.getLong(),
+        new GarbageReport(
+            Phase.SWEEPING,
+            header.getLong(),
+            header.getLong(),
+            header.getLong(),
+            header.getLong(),
+            header.getLong(),
+            0),
+        oids);
+  }
+
+  /** Returns the OIDs of the objects that hold the current set. */
+  static LongStream streamStoredOids(StoreReader store) {
+    return LongStream.range(FIRST_RETIRED_SET_OID, END_RETIRED_SET_OID)
+        .takeWhile(oid -> store.getCurrentTid(oid) > 0);
+  }
+
+  private static void addWrite(List<Write> writes, byte[] data) {
+    long oid = FIRST_RETIRED_SET_OID + writes.size();
+    if (oid == END_RETIRED_SET_OID) {
+      throw new Marker.RefusalException(
+          "The garbage is spread over more than 2 billion OIDs, which one commit cannot retire");
+    }
+    byte[] envelope = Envelope.encode(data, AddedReferences.NONE, true);
+    writes.add(new Write(oid, Write.BLIND, Compression.compress(envelope)));
+  }
+
+  private static ByteBuffer loadData(StoreReader store, long oid, long tid) {
+    byte[] envelope = Objects.requireNonNull(store.load(oid, tid).envelope());
+    return Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope)));
+  }
+}
