@@ -45,6 +45,8 @@ public final class Main {
           MemberCommand.class,
           InspectCommand.class,
           ChangesCommand.class,
+          UndoCommand.class,
+          HistoryCommand.class,
           VerifyCommand.class,
           IndexCommand.class,
           BackupCommand.class,

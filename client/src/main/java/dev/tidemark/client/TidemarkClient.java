@@ -5,6 +5,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.OidGaps;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -59,6 +60,11 @@ public interface TidemarkClient extends AutoCloseable {
    * @throws HistoryDivergedException if {@code tid} belongs to a history that a restore abandoned
    */
   ReadTransaction beginAt(long tid);
+
+  /** Begins a read-only transaction at {@link CommitHistory#findTidAt}. */
+  default ReadTransaction beginAt(Instant time) {
+    return beginAt(getHistory().findTidAt(time));
+  }
 
   /**
    * Runs {@code body} in a transaction, commits it and returns the body's result. An attempt that
@@ -200,6 +206,9 @@ public interface TidemarkClient extends AutoCloseable {
    * or if no server's change log has it any longer.
    */
   Optional<CommitDetails> findCommit(long tid);
+
+  /** Gives access to past commits and versions. */
+  CommitHistory getHistory();
 
   /**
    * Reports every commit above the returned TID to {@code listener}, on a thread of its own, until

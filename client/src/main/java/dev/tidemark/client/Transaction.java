@@ -60,8 +60,8 @@ public interface Transaction extends ReadTransaction {
 
   /**
    * Deletes an object. The commit conflicts if the object changed or gained a reference after the
-   * snapshot. Earlier references to it are not checked. A deletion is permanent: a later commit
-   * that writes {@code oid} fails with a {@link RefusedException}.
+   * snapshot. Earlier references to it are not checked. A later commit that writes {@code oid}
+   * fails with a {@link RefusedException}, unless it is an {@linkplain #markAsUndo undo}.
    */
   Transaction delete(long oid);
 
@@ -105,6 +105,28 @@ public interface Transaction extends ReadTransaction {
    * must. The caller checks the references itself after its last batch.
    */
   Transaction allowDanglingReferences();
+
+  /**
+   * Buffers the writes that undo the commits {@code tids}, which this snapshot must include.
+   * Objects and entries get their previous state, deleted ones exist again, and counter additions
+   * are negated. Call it before any other write. After an exception, the commit fails.
+   *
+   * @throws UndoRefusedException if another commit has since written their objects or keys, or has
+   *     added a reference to an object that they created; or if history no longer has them
+   */
+  default UndoSummary undoCommits(long... tids) {
+    return undoCommits(tids, ProtectedRestorer.NONE);
+  }
+
+  /** For the typed layer only. */
+  UndoSummary undoCommits(long[] tids, ProtectedRestorer restorer);
+
+  /**
+   * For an undo whose writes the caller computes. Records that this transaction undoes the commits
+   * {@code tids}, and lets it store deleted objects. The start of a deleted object's version is the
+   * TID of its deletion.
+   */
+  Transaction markAsUndo(long... tids);
 
   /** Sets the isolation; it also covers the reads already made. */
   Transaction setIsolation(Isolation isolation);

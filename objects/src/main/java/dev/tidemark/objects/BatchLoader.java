@@ -48,14 +48,7 @@ final class BatchLoader<T> {
 
   /** Loads the first of {@code oids}, and the next ones up to about {@code maxBytes}. */
   static List<ObjectVersion> loadPrefix(ReadTransaction transaction, int maxBytes, long[] oids) {
-    List<ObjectVersion> loaded = transaction.loadVersionsWithin(maxBytes, oids);
-    int count = 0;
-    while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
-      count++;
-    }
-    return count > 0 || oids.length == 0
-        ? loaded.subList(0, count)
-        : transaction.loadVersions(oids[0]);
+    return transaction.loadVersionPrefix(maxBytes, oids);
   }
 
   /**
@@ -68,11 +61,5 @@ final class BatchLoader<T> {
     return data != null && ObjectCodec.testHeader(version.oid(), data, filter::isSelected)
         ? Optional.of(type.cast(snapshot.database.codec.decodeObject(version.oid(), data).value()))
         : Optional.empty();
-  }
-
-  /** Returns whether an object that does not have the selected type may have had it. */
-  boolean isRemoved(ObjectVersion version) {
-    byte[] data = version.data();
-    return data == null || ObjectCodec.testHeader(version.oid(), data, filter::wasSelected);
   }
 }

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +16,26 @@ import org.jspecify.annotations.Nullable;
  * Reads the objects of one type that changed after a TID, as they are at the feed's snapshot,
  * without entering any cache. One thread uses it at a time.
  *
- * <p>An object that changed several times may appear more than once, with the same value. A deleted
- * object has no type any more, so the deletions of all types appear. An object that was replaced by
- * a record of another type appears as deleted.
+ * <p>An object that changed several times may appear more than once, with the same value. An object
+ * that was replaced by a record of another type appears as deleted. A deletion whose previous
+ * version is no longer retained has no type, and so appears in every feed.
  */
 public final class ChangeFeed<T> implements AutoCloseable {
-  /** A created or changed object, or a deleted one if {@code value} is empty. */
-  public record Item<T>(Ref<T> reference, Optional<T> value) {}
+  /**
+   * A created or changed object, or a deleted one if {@code value} is empty.
+   *
+   * @param previousValue for a deletion, the value just before it. It is empty if that is no longer
+   *     retained, is damaged, or is no {@code T} that this code version can read
+   */
+  public record Item<T>(Ref<T> reference, Optional<T> value, Optional<T> previousValue) {
+    public Item(Ref<T> reference, Optional<T> value) {
+      this(reference, value, Optional.empty());
+    }
+  }
 
   private final ObjectSnapshot snapshot;
   private final BatchLoader<T> loader;
+  private final FeedRemovals<T> removals;
   private final LongLinkedOpenHashSet pendingOids = new LongLinkedOpenHashSet();
   private @Nullable Iterator<Change> changes;
 
@@ -35,6 +47,7 @@ public final class ChangeFeed<T> implements AutoCloseable {
   ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
     loader = new BatchLoader<>(snapshot, type, filter);
+    removals = new FeedRemovals<>(snapshot.database.getClient(), loader, filter);
     queuedTid = afterTid;
     resumeTid = afterTid;
   }
@@ -54,10 +67,16 @@ public final class ChangeFeed<T> implements AutoCloseable {
         }
         long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
         List<ObjectVersion> versions = loader.loadPrefix(oids);
+        Map<Long, Optional<T>> previousValues = removals.findRemovals(versions);
         for (ObjectVersion version : versions) {
           Optional<T> value = loader.decode(version);
-          if (value.isPresent() || loader.isRemoved(version)) {
-            items.add(new Item<>(new Ref<>(version.oid()), value));
+          Optional<T> previousValue = previousValues.get(version.oid());
+          if (value.isPresent() || previousValue != null) {
+            items.add(
+                new Item<>(
+                    new Ref<>(version.oid()),
+                    value,
+                    Objects.requireNonNullElse(previousValue, Optional.empty())));
           }
         }
         versions.forEach(version -> pendingOids.remove(version.oid()));

@@ -1,7 +1,10 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UndoRefusedException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -168,6 +171,49 @@ public final class ObjectDatabase {
   /** Begins a read-only snapshot at exactly {@code tid}. */
   public ObjectSnapshot beginAt(long tid) {
     return new ObjectSnapshot(this, client.beginAt(tid));
+  }
+
+  /**
+   * Begins a read-only snapshot with the commits that are dated up to {@code time}.
+   *
+   * @throws SnapshotTooOldException here or from a read, if history does not reach back that far
+   */
+  public ObjectSnapshot beginAt(Instant time) {
+    return new ObjectSnapshot(this, client.beginAt(time));
+  }
+
+  /**
+   * Returns the last {@code limit} versions and deletions of an object, newest first, as far as
+   * history has them.
+   */
+  public <T> List<Revision<T>> listRevisions(Ref<T> reference, int limit) {
+    return Revisions.listObjectRevisions(this, reference, limit);
+  }
+
+  /**
+   * Returns the last {@code limit} writes of {@code key}, newest first, as far as history has them.
+   * A server searches its change log until it has found them.
+   */
+  public <K, V> List<Revision<V>> listRevisions(PersistentSortedMap<K, V> map, K key, int limit) {
+    return Revisions.listEntryRevisions(this, map, key, limit);
+  }
+
+  /**
+   * Undoes the commits {@code tids} with one new commit, and returns its TID. Objects and entries
+   * get their previous state, deleted ones return under their old references, counter additions are
+   * negated, and indexes stay exact. The new commit can be undone too.
+   *
+   * @throws UndoRefusedException naming the objects, if other commits have changed them since, or
+   *     if history no longer has them. Nothing is saved
+   */
+  public long undoCommits(long... tids) {
+    client.beginLatest().close(); // Other processes may have made the commits.
+    return run(
+        transaction -> {
+          transaction.unwrap().setLabel("undo");
+          transaction.undoCommits(tids);
+          return transaction.commit();
+        });
   }
 
   /** Gives typed access to a byte-level transaction. */

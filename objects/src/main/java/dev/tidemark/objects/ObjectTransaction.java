@@ -6,6 +6,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UndoSummary;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ObjectKind;
@@ -157,6 +158,14 @@ public final class ObjectTransaction extends ObjectSnapshot {
       }
       return this;
     }
+  }
+
+  /**
+   * Like {@link Transaction#undoCommits}, but also for the members of collections, whose indexes it
+   * keeps exact. Use it instead of {@link ObjectDatabase#undoCommits} to set a label or metadata.
+   */
+  public UndoSummary undoCommits(long... tids) {
+    return transaction.undoCommits(tids, new MemberRestorer(this));
   }
 
   /** Makes the commit conflict if the object changed after the snapshot. */

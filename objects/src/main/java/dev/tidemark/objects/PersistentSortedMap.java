@@ -287,6 +287,12 @@ public final class PersistentSortedMap<K, V> {
     return (V) readValue(snapshot, entry).value();
   }
 
+  /** Decodes an entry that no open snapshot has read. */
+  @SuppressWarnings("unchecked")
+  V decodePastValue(ObjectDatabase database, TreeEntry entry) {
+    return (V) valueCodec.decode(handle, entry, database.codec.assumesDeclaredTypes).value();
+  }
+
   Decoded readValue(ObjectSnapshot snapshot, TreeEntry entry) {
     Decoded decoded = decodeEntry(snapshot, entry);
     return hasCompositeValues() ? snapshot.recordRead(decoded) : decoded;

@@ -8,6 +8,13 @@ import java.util.stream.LongStream;
  * @param invalidation one of the {@link InvalidationRecords}
  */
 public record LoggedCommit(byte[] invalidation, CommitRecord record) {
+  private static final int OVERHEAD_BYTES = 96;
+
+  /** Returns about how much heap it takes. */
+  public long getSizeBytes() {
+    return (long) OVERHEAD_BYTES + invalidation.length + record.getBytes().length;
+  }
+
   public long getTid() {
     return InvalidationRecords.getFirstTid(invalidation);
   }

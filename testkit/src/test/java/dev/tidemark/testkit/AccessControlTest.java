@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.protocol.ErrorCode;
@@ -97,6 +98,42 @@ class AccessControlTest {
     assertThat(isAdmitted(port, cluster.getCertificates(Role.ADMIN)))
         .as("admin")
         .isEqualTo(port != Port.PEER);
+  }
+
+  /** A large vote passes a standby as bytes, and a small one as a message. */
+  @Test
+  void everyServerRecordsTheCertificatesNameAsTheWriter() throws IOException {
+    Path certificates = Files.createTempDirectory(root, "writer");
+    authority.issueCertificate(
+        certificates, Role.WRITE, "Zoë, editor", List.of(), Instant.now().plus(Duration.ofDays(1)));
+    for (int index : cluster.getServerIndexes()) {
+      try (TidemarkClient client =
+          TidemarkClient.builder()
+              .servers(cluster.getClientAddress(index))
+              .certificates(certificates)
+              .name("chosen")
+              .inMemoryCache()
+              .cacheSizeBytes(8 << 20)
+              .unavailableTimeout(TIMEOUT)
+              .connect()) {
+        for (int sizeBytes : new int[] {1, 300_000}) {
+          byte[] data = new byte[sizeBytes];
+          new Random(index).nextBytes(data);
+          long tid =
+              client.run(
+                  transaction -> {
+                    transaction.create(data);
+                    return transaction.commit();
+                  });
+
+          assertThat(client.findCommit(tid).orElseThrow())
+              .extracting(CommitDetails::writer, CommitDetails::clientName)
+              .containsExactly("Zoë, editor", "chosen");
+          assertThatThrownBy(() -> client.getHistory().trimHistory(tid))
+              .hasMessageContaining("ADMIN");
+        }
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.CommitDetails;
+import dev.tidemark.client.CommitHistory;
 import dev.tidemark.client.InvalidationListener;
 import dev.tidemark.client.Isolation;
 import dev.tidemark.client.Priority;
@@ -200,6 +201,11 @@ public final class BlockingClient implements TidemarkClient {
     return found.retained()
         ? Optional.of(CommitDetails.fromRecord(tid, found.record()))
         : Optional.empty();
+  }
+
+  @Override
+  public CommitHistory getHistory() {
+    return new BlockingHistory(this, core);
   }
 
   @Override

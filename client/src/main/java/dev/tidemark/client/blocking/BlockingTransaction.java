@@ -9,9 +9,11 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.Priority;
+import dev.tidemark.client.ProtectedRestorer;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UndoSummary;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
@@ -195,6 +197,25 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
   public Transaction allowDanglingReferences() {
     try (var _ = enterCall()) {
       snapshot.allowDanglingReferences();
+      return this;
+    }
+  }
+
+  @Override
+  public UndoSummary undoCommits(long[] tids, ProtectedRestorer restorer) {
+    try (var _ = enterCall()) {
+      markAsUndo(tids);
+      return new UndoWriter(core, this, restorer).writeUndo(tids);
+    } catch (RuntimeException | Error e) {
+      doom(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public Transaction markAsUndo(long... tids) {
+    try (var _ = enterCall()) {
+      snapshot.addUndoneTids(tids);
       return this;
     }
   }

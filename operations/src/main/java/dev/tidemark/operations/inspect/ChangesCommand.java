@@ -1,7 +1,9 @@
 package dev.tidemark.operations.inspect;
 
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Tids;
@@ -26,38 +28,57 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Streams the change log, with one line or JSON document for each commit. */
-@Command(name = "changes", description = "List the commits after a time, each with its OIDs.")
+@Command(
+    name = "changes",
+    description = "List commits, each with its time, writer, label and OIDs.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ChangesCommand implements Callable<Integer> {
   record Commit(
       long tid,
       @Nullable String time,
       long[] oids,
+      String writer,
       String clientName,
       String label,
       byte[] metadata,
-      long[] addedReferences) {}
+      long[] addedReferences,
+      long[] undoneTids) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
+  @Mixin private CommitFilterOptions filterOptions;
+
   @Option(
       names = "--since",
-      required = true,
       paramLabel = "TIME",
-      description = "A time with its zone, such as 2027-01-07T10:00:00Z.")
-  private OffsetDateTime since;
+      description =
+          "Only commits after this time, such as 2027-01-07T10:00:00Z. Default: all that are retained.")
+  private @Nullable OffsetDateTime since;
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Only commits up to this time.")
+  private @Nullable OffsetDateTime until;
+
+  @Option(
+      names = "--oid",
+      paramLabel = "OID",
+      split = ",",
+      description = "Only commits that wrote one of these objects, or a map with this root.")
+  private long[] oids = {};
 
   /** The commits up to it are listed or precede {@link #since}; -1 until the start is found. */
   private long listedTid = -1;
 
   @Override
   public Integer call() {
+    CommitFilter filter = filterOptions.createFilter(oids);
     try (Cluster cluster = new Cluster(connection, "changes");
         ReadTransaction latest = cluster.pinLatest()) {
       long lastTid = latest.getSnapshotTid();
-      long sinceTid = cluster.getClient().findEquivalentTid(convertSinceToTid(lastTid));
-      cluster.callAnyServer(server -> listCommits(server, sinceTid, lastTid));
+      long sinceTid =
+          since == null ? 0 : cluster.getClient().findEquivalentTid(convertToTid(since, lastTid));
+      long maxTid = until == null ? lastTid : findUntilTid(cluster, until);
+      cluster.callAnyServer(server -> listCommits(server, filter, sinceTid, maxTid));
     } catch (ControlException failure) {
       if (failure.getCode() != ErrorCode.CHANGES_EXPIRED
           && failure.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
@@ -69,19 +90,29 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   /** After a server's failure, the next call continues where this one stopped. */
-  private long listCommits(ControlClient server, long sinceTid, long lastTid) {
-    if (listedTid < 0) {
-      listedTid = findStartTid(server, sinceTid, lastTid);
+  private long listCommits(ControlClient server, CommitFilter filter, long sinceTid, long lastTid) {
+    if (listedTid < 0 && since != null) {
+      listedTid = findStartTid(server, since, sinceTid, lastTid);
     }
     while (listedTid < lastTid) {
-      Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE);
-      if (page.floorTid() > listedTid) {
+      Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE, filter);
+      if (listedTid >= 0
+          && page.floorTid() > listedTid
+          && (since != null || listedTid >= page.expiredTid())) {
         throw createExpiredException(page, listedTid);
       }
       page.commits().forEach(this::printCommit);
-      listedTid = page.commits().isEmpty() ? lastTid : page.commits().getLast().tid();
+      listedTid = page.lastTid();
     }
     return listedTid;
+  }
+
+  private static long findUntilTid(Cluster cluster, OffsetDateTime until) {
+    try {
+      return cluster.getClient().getHistory().findTidAt(until.toInstant());
+    } catch (SnapshotTooOldException e) {
+      throw new CommandException(ExitCode.USAGE, "--until: " + e.getMessage(), e);
+    }
   }
 
   /**
@@ -90,7 +121,8 @@ public final class ChangesCommand implements Callable<Integer> {
    *
    * @param sinceTid no commit up to it is dated after {@link #since}, as no time exceeds its TID
    */
-  private long findStartTid(ControlClient server, long sinceTid, long lastTid) {
+  private long findStartTid(
+      ControlClient server, OffsetDateTime since, long sinceTid, long lastTid) {
     Page emptyPage = CommitListing.fetchPage(server, lastTid, lastTid, 1);
     long floorTid = emptyPage.floorTid();
     long lowTid = floorTid;
@@ -98,7 +130,7 @@ public final class ChangesCommand implements Callable<Integer> {
       long middleTid = lowTid + (highTid - lowTid) / 2;
       List<CommitListing.Commit> next =
           CommitListing.fetchPage(server, middleTid, highTid, 1).commits();
-      if (!next.isEmpty() && isAtOrBeforeSince(next.getFirst())) {
+      if (!next.isEmpty() && isAtOrBefore(next.getFirst(), since)) {
         lowTid = next.getFirst().tid();
       } else {
         highTid = middleTid;
@@ -112,7 +144,7 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   /** Returns {@code since} as a TID from 0 to {@code lastTid}. */
-  private long convertSinceToTid(long lastTid) {
+  private static long convertToTid(OffsetDateTime since, long lastTid) {
     Instant start = since.toInstant();
     if (start.isBefore(Instant.EPOCH)) {
       return 0;
@@ -120,7 +152,7 @@ public final class ChangesCommand implements Callable<Integer> {
     return start.isAfter(Tids.toInstant(lastTid)) ? lastTid : Tids.fromInstant(start);
   }
 
-  private boolean isAtOrBeforeSince(CommitListing.Commit commit) {
+  private static boolean isAtOrBefore(CommitListing.Commit commit, OffsetDateTime since) {
     CommitTime time = commit.time();
     long latestMicros =
         Math.max(Math.max(time.micros(), time.alternativeMicros()), commit.clientMicros());
@@ -132,7 +164,7 @@ public final class ChangesCommand implements Callable<Integer> {
     return new ControlException(
         afterTid < page.expiredTid() ? ErrorCode.SNAPSHOT_TOO_OLD : ErrorCode.CHANGES_EXPIRED,
         "--since: the change log does not reach back to "
-            + since
+            + (since == null ? "TID " + afterTid : since)
             + ". It covers changes.exact_retention, and nothing before a restore");
   }
 
@@ -142,20 +174,26 @@ public final class ChangesCommand implements Callable<Integer> {
             listed.tid(),
             CommitListing.formatTime(listed.time()).orElse(null),
             listed.oids(),
+            listed.writer(),
             listed.clientName(),
             listed.label(),
             listed.metadata(),
-            listed.addedReferences());
+            listed.addedReferences(),
+            listed.undoneTids());
     output.printResult(commit, () -> formatCommit(commit));
   }
 
   private static String formatCommit(Commit commit) {
-    return "TID %s (%s): OIDs %s%s%s"
+    return "TID %s (%s): OIDs %s%s%s%s%s"
         .formatted(
             commit.tid(),
             Objects.requireNonNullElse(commit.time(), "time unknown"),
             Arrays.toString(commit.oids()),
+            commit.writer().isEmpty() ? "" : ", writer " + Text.escape(commit.writer()),
             commit.clientName().isEmpty() ? "" : ", client " + Text.escape(commit.clientName()),
-            commit.label().isEmpty() ? "" : ", label " + Text.escape(commit.label()));
+            commit.label().isEmpty() ? "" : ", label " + Text.escape(commit.label()),
+            commit.undoneTids().length == 0
+                ? ""
+                : ", undoes %s commits".formatted(commit.undoneTids().length));
   }
 }

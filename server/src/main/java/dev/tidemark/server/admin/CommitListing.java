@@ -1,26 +1,26 @@
 package dev.tidemark.server.admin;
 
+import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
-import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.LoggedCommit;
+import dev.tidemark.protocol.Message.CommitList;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.session.CommitSearch;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.transport.control.ControlClient;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 
 /** Lists commits with their records from the change log, in pages, for the command line. */
 public final class CommitListing {
   static final String COMMAND = "history.records";
-  private static final int PAGE_BYTES = 256 << 10;
 
   /** Asks for the first retained commits in {@code (afterTid, maxTid]}. */
-  record Request(long afterTid, long maxTid, int maxCount) {}
+  record Request(long afterTid, long maxTid, int maxCount, CommitFilter filter) {}
 
   /**
    * One commit.
@@ -33,26 +33,33 @@ public final class CommitListing {
       long tid,
       CommitTime time,
       long clientMicros,
+      String writer,
       String clientName,
       String label,
       byte[] metadata,
       long[] oids,
       long[] uncachedNodeOids,
-      long[] addedReferences) {}
+      long[] addedReferences,
+      long[] undoneTids) {}
 
   /**
-   * Some commits; none if the range has none.
+   * The selected commits up to {@code lastTid}. Without a filter, none only if the range has none.
    *
    * @param floorTid the commits up to it are not retained
    * @param expiredTid no server must retain the commits up to it
    */
-  public record Page(long floorTid, long expiredTid, List<Commit> commits) {}
+  public record Page(long floorTid, long expiredTid, long lastTid, List<Commit> commits) {}
 
   private CommitListing() {}
 
   public static Page fetchPage(ControlClient server, long afterTid, long maxTid, int maxCount) {
+    return fetchPage(server, afterTid, maxTid, maxCount, CommitFilter.ALL);
+  }
+
+  public static Page fetchPage(
+      ControlClient server, long afterTid, long maxTid, int maxCount, CommitFilter filter) {
     return Json.decode(
-        server.runCommand(COMMAND, Json.encode(new Request(afterTid, maxTid, maxCount))),
+        server.runCommand(COMMAND, Json.encode(new Request(afterTid, maxTid, maxCount, filter))),
         Page.class);
   }
 
@@ -73,38 +80,31 @@ public final class CommitListing {
   }
 
   static Page answerRequest(ChangeLog changeLog, long expiredTid, Request request) {
-    long floorTid = changeLog.getExactFloorTid();
-    List<Commit> commits = new ArrayList<>();
-    AtomicLong sizeBytes = new AtomicLong();
-    boolean retained =
-        changeLog.visitCommits(
-            Math.max(floorTid, request.afterTid()),
-            request.maxTid(),
-            commit -> {
-              commits.add(describeCommit(commit));
-              int commitBytes = commit.invalidation().length + commit.record().getBytes().length;
-              return sizeBytes.addAndGet(commitBytes) < PAGE_BYTES
-                  && commits.size() < request.maxCount();
-            });
-    // A failed read has raised the floor.
-    return retained
-        ? new Page(floorTid, expiredTid, commits)
-        : answerRequest(changeLog, expiredTid, request);
+    CommitList list =
+        CommitSearch.listWholeCommits(
+            changeLog,
+            new ListCommits(
+                request.afterTid(), request.maxTid(), request.maxCount(), request.filter()));
+    return new Page(
+        list.floorTid(),
+        expiredTid,
+        list.lastTid(),
+        list.commits().stream().map(CommitListing::describeCommit).toList());
   }
 
-  private static Commit describeCommit(ChangeLog.Commit commit) {
-    LongStream.Builder oids = LongStream.builder();
-    InvalidationRecords.decode(commit.invalidation(), (_, oid) -> oids.add(oid));
+  private static Commit describeCommit(LoggedCommit commit) {
     CommitRecord record = commit.record();
     return new Commit(
-        commit.tid(),
-        Objects.requireNonNullElse(record.getTime(), CommitTime.createExact(commit.tid())),
+        commit.getTid(),
+        Objects.requireNonNullElse(record.getTime(), CommitTime.createExact(commit.getTid())),
         record.getClientMicros(),
+        record.getWriter(),
         record.getClientName(),
         record.getLabel(),
         record.getMetadata(),
-        oids.build().toArray(),
+        commit.listInvalidatedOids(),
         record.getUncachedNodes(),
-        record.getAddedReferences());
+        record.getAddedReferences(),
+        record.getUndoneTids());
   }
 }

@@ -217,6 +217,11 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   private void trimHistory(long requestedTid, Consumer<PrimaryReply> reply) {
     long horizonTid = Math.min(requestedTid, horizonPolicy.getPinnedTid(scheduler.getNanos()));
+    long currentTid = context.state().get().getHorizonTid();
+    if (horizonTid <= currentTid) {
+      reply.accept(new Done(currentTid));
+      return;
+    }
     proposer.propose(
         new Command.Tick(/* elapsedMillis= */ 0, horizonTid, /* commitFloorTid= */ 0),
         whenApplied(() -> reply.accept(new Done(context.state().get().getHorizonTid())), reply));

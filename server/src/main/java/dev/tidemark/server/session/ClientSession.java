@@ -136,8 +136,8 @@ final class ClientSession extends Session {
   }
 
   private static Role getRequiredRole(PrimaryRequest request) {
-    if (request instanceof TrimHistory) {
-      return Role.ADMIN;
+    if (request instanceof TrimHistory(long horizonTid)) {
+      return horizonTid == 0 ? Role.READ : Role.ADMIN;
     }
     return request.equals(AllocateOids.QUERY) ? Role.READ : Role.WRITE;
   }

@@ -21,8 +21,6 @@ public final class CommitSearch {
   /** About 20 ms of work, after which other reads of the change log get their turn. */
   private static final int MAX_SCANNED_BYTES = 8 << 20;
 
-  private static final int COMMIT_OVERHEAD_BYTES = 32;
-
   private final ListCommits request;
   private final CommitFilter filter;
   private final LongSet oids;
@@ -71,10 +69,10 @@ public final class CommitSearch {
 
   private boolean visitCommit(ChangeLog.Commit commit, UnaryOperator<CommitRecord> projection) {
     LoggedCommit logged = new LoggedCommit(commit.invalidation(), commit.record());
-    scannedBytes += computeSizeBytes(logged);
+    scannedBytes += logged.getSizeBytes();
     if (matchesDetails(commit.record()) && (oids.isEmpty() || matchesOids(logged))) {
       commits.add(new LoggedCommit(commit.invalidation(), projection.apply(commit.record())));
-      replyBytes += computeSizeBytes(commits.getLast());
+      replyBytes += commits.getLast().getSizeBytes();
     }
     boolean continues =
         commits.size() < request.maxCount()
@@ -110,11 +108,5 @@ public final class CommitSearch {
       }
     }
     return false;
-  }
-
-  private static long computeSizeBytes(LoggedCommit commit) {
-    return (long) COMMIT_OVERHEAD_BYTES
-        + commit.invalidation().length
-        + commit.record().getBytes().length;
   }
 }

@@ -1,0 +1,140 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.client.CommitDetails;
+import dev.tidemark.client.CommitHistory;
+import dev.tidemark.client.CommitSummary;
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.client.UndoSummary;
+import dev.tidemark.objects.ObjectDatabase;
+import dev.tidemark.objects.ObjectTransaction;
+import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.inspect.CommitFilterOptions;
+import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import java.time.OffsetDateTime;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Selects commits, and undoes them with one new commit. It needs none of the application's classes.
+ */
+@Command(
+    name = "undo",
+    description = "Undo commits, by label, writer, time or TID, with one new commit.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class UndoCommand implements Callable<Integer> {
+  /** {@code tid} is null after a dry run. */
+  record Result(@Nullable Long tid, String firstTime, String lastTime, UndoSummary summary) {}
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private OutputOptions output;
+  @Mixin private CommitFilterOptions filterOptions;
+
+  @Option(
+      names = "--tid",
+      paramLabel = "TID",
+      split = ",",
+      description = "These commits, beside the selected ones.")
+  private long[] namedTids = {};
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Only commits after this time, such as 2027-01-07T10:00:00Z.")
+  private @Nullable OffsetDateTime since;
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Only commits up to this time.")
+  private @Nullable OffsetDateTime until;
+
+  @Option(names = "--dry-run", description = "Check the undo and report it, but save nothing.")
+  private boolean dryRun;
+
+  @Override
+  public Integer call() {
+    boolean hasSelection = filterOptions.hasCondition() || since != null;
+    if (!hasSelection && (namedTids.length == 0 || until != null)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Select the commits with --label, --writer, --client or --since, or only with --tid");
+    }
+    CommitFilter filter = filterOptions.createFilter();
+    try (Cluster cluster = new Cluster(connection, "undo")) {
+      TidemarkClient client = cluster.getClient();
+      client.beginLatest().close();
+      long[] tids =
+          LongStream.concat(
+                  LongStream.of(namedTids),
+                  hasSelection ? selectTids(client, filter) : LongStream.empty())
+              .sorted()
+              .toArray();
+      if (tids.length == 0) {
+        throw new CommandException(
+            ExitCode.USAGE, "No retained commit matches; 'tidemark changes' lists them");
+      }
+      Result result =
+          ObjectDatabase.open(client).run(transaction -> undoCommits(client, transaction, tids));
+      output.printResult(result, () -> formatResult(result));
+    } catch (UndoRefusedException refusal) {
+      if (output.isJson()) {
+        output.printResult(Map.of("refusedOids", refusal.getOids()), () -> "");
+      }
+      throw refusal;
+    } catch (IllegalArgumentException | SnapshotTooOldException e) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
+    }
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  private LongStream selectTids(TidemarkClient client, CommitFilter filter) {
+    CommitHistory history = client.getHistory();
+    long maxTid = until == null ? client.getLastTid() : history.findTidAt(until.toInstant());
+    Stream<CommitSummary> commits =
+        since == null
+            ? history.listLatestCommits(filter).filter(commit -> commit.getTid() <= maxTid)
+            : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
+    return commits.mapToLong(CommitSummary::getTid);
+  }
+
+  private Result undoCommits(TidemarkClient client, ObjectTransaction transaction, long[] tids) {
+    transaction.unwrap().setLabel("undo").setPriority(Priority.BATCH);
+    UndoSummary summary = transaction.undoCommits(tids);
+    String firstTime = findTime(client, tids[0]);
+    String lastTime = findTime(client, tids[tids.length - 1]);
+    if (dryRun) {
+      transaction.unwrap().abort();
+    }
+    return new Result(dryRun ? null : transaction.commit(), firstTime, lastTime, summary);
+  }
+
+  private static String findTime(TidemarkClient client, long tid) {
+    return client.findCommit(tid).map(CommitDetails::time).orElse(Tids.toInstant(tid)).toString();
+  }
+
+  private static String formatResult(Result result) {
+    UndoSummary summary = result.summary();
+    return "%s %s commits from %s to %s: %s objects reverted, %s restored, %s deleted; %s entries of maps. %s"
+        .formatted(
+            result.tid() == null ? "Would undo" : "Undid",
+            summary.commitCount(),
+            result.firstTime(),
+            result.lastTime(),
+            summary.revertedCount(),
+            summary.restoredCount(),
+            summary.deletedCount(),
+            summary.entryCount(),
+            result.tid() == null ? "Nothing was saved." : "The undo is TID " + result.tid() + ".");
+  }
+}

@@ -1,0 +1,248 @@
+package dev.tidemark.client.blocking;
+
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ProtectedRestorer;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.client.UndoSummary;
+import dev.tidemark.client.core.ClientCore;
+import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.undo.MapUndo;
+import dev.tidemark.client.undo.MapUndo.KeyUndo;
+import dev.tidemark.client.undo.UndoPlan;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Does the reads and the writes of an {@link UndoPlan}, for one transaction. */
+final class UndoWriter {
+  private static final int BATCH_SIZE = 1024;
+  private static final long MAX_BATCH_BYTES = 16 << 20;
+  private static final long[] NO_OIDS = {};
+
+  private final ClientCore core;
+  private final BlockingTransaction transaction;
+  private final ProtectedRestorer restorer;
+  private final CommitReader reader;
+  private final RestoredReferences references = new RestoredReferences();
+  private boolean hasProtectedObject;
+  private int revertedCount;
+  private int restoredCount;
+  private int deletedCount;
+  private long entryCount;
+
+  UndoWriter(ClientCore core, BlockingTransaction transaction, ProtectedRestorer restorer) {
+    this.core = core;
+    this.transaction = transaction;
+    this.restorer = restorer;
+    this.reader = new CommitReader(core, transaction.snapshot.getPoint().generation());
+  }
+
+  UndoSummary writeUndo(long[] tids) {
+    long[] sortedTids = LongStream.of(tids).sorted().distinct().toArray();
+    UndoPlan plan = new UndoPlan(new NamedCommits(reader, sortedTids));
+    try {
+      runScan(plan, plan.createInterleavedScan());
+      plan.groupObjectsByRestoreTid().forEach((tid, oids) -> restoreObjects(plan, tid, oids));
+      runScan(plan, plan.createLaterScan(transaction.getSnapshotTid()));
+      plan.checkNoConflict();
+      plan.getMaps().forEach(this::restoreMap);
+    } catch (SnapshotTooOldException e) {
+      reader.generation().checkCurrent();
+      throw new UndoRefusedException(
+          "history no longer has the state before TID %s (%s)"
+              .formatted(sortedTids[0], e.getMessage()),
+          plan.listOids());
+    }
+    if (!hasProtectedObject && plan.listIndexRootOids().length > 0) {
+      throw new UndoRefusedException(
+          "the commits built or dropped indexes", plan.listIndexRootOids());
+    }
+    restorer.completeWrites();
+    references.checkTargetsExist(transaction);
+    return new UndoSummary(
+        sortedTids.length, revertedCount, restoredCount, deletedCount, entryCount);
+  }
+
+  private void runScan(UndoPlan plan, UndoPlan.Scan scan) {
+    reader
+        .streamForward(scan.afterTid(), scan.maxTid(), scan.filter())
+        .forEach(plan::addOtherCommit);
+  }
+
+  private void restoreObjects(UndoPlan plan, long restoreTid, LongList oids) {
+    try (ReadTransaction past = beginPastRead(restoreTid)) {
+      for (int start = 0; start < oids.size(); ) {
+        long[] batchOids =
+            oids.subList(start, Math.min(oids.size(), start + BATCH_SIZE)).toLongArray();
+        List<ObjectVersion> targets = past.loadVersionPrefix(MAX_BATCH_BYTES, batchOids);
+        List<ObjectVersion> currents =
+            transaction.loadVersionPrefix(
+                MAX_BATCH_BYTES, Arrays.copyOf(batchOids, targets.size()));
+        for (int index = 0; index < currents.size(); index++) {
+          restoreObject(plan, currents.get(index), targets.get(index));
+        }
+        start += currents.size();
+      }
+    }
+  }
+
+  private void restoreObject(UndoPlan plan, ObjectVersion current, ObjectVersion target) {
+    long oid = current.oid();
+    if (!plan.addObject(oid, current.startTid(), current.exists() && !target.exists())) {
+      return;
+    }
+    // The commit of a blob deletes its upload, which must not come back (B2).
+    if (!current.exists() && (!target.exists() || target.kind() == ObjectKind.BLOB_UPLOAD)) {
+      return;
+    }
+    checkRestorable(current);
+    checkRestorable(target);
+    references.addChange(current.referencedOids(), target.referencedOids());
+    byte[] data = target.data();
+    if (current.kind().isProtected() || target.kind().isProtected()) {
+      hasProtectedObject = true;
+      restorer.restoreObject(current, target);
+    } else {
+      transaction.snapshot.write(
+          oid,
+          WritableSnapshot.AS_READ,
+          data == null
+              ? null
+              : Envelope.encode(
+                  target.kind(), data, target.referencedOids(), target.referencesComplete()));
+    }
+    deletedCount += data == null ? 1 : 0;
+    restoredCount += current.exists() ? 0 : 1;
+    revertedCount += data != null && current.exists() ? 1 : 0;
+  }
+
+  private static void checkRestorable(ObjectVersion version) {
+    ObjectKind kind = version.kind();
+    if (!kind.isObject()) {
+      throw new UndoRefusedException(
+          "a commit wrote the nodes of a map without recording its keys, as release 0.3 did",
+          version.oid());
+    }
+    if (kind.isBlobPart() && kind != ObjectKind.BLOB) {
+      throw new UndoRefusedException(
+          "a commit is part of the upload of a blob. Undo the commit that stored the blob",
+          version.oid());
+    }
+  }
+
+  private void restoreMap(MapUndo undo) {
+    MapHandle handle = undo.getHandle();
+    MapWriter map = transaction.openMap(handle, NodeCache.NONE);
+    if (undo.getWholeRestoreTid() != 0) {
+      try (ReadTransaction past = beginPastRead(undo.getWholeRestoreTid())) {
+        restoreWholeMap(undo, map, past);
+      }
+    }
+    List<KeyUndo> keys = undo.listKeys();
+    keys.stream()
+        .filter(key -> key.restoreTid() != 0)
+        .collect(
+            Collectors.groupingBy(
+                KeyUndo::restoreTid, Collectors.mapping(KeyUndo::key, Collectors.toList())))
+        .forEach((tid, restoredKeys) -> restoreKeys(handle, map, tid, restoredKeys));
+    for (KeyUndo key : keys) {
+      LongStream.of(key.splitAmount()).forEach(amount -> map.add(key.key(), amount));
+      entryCount += key.restoreTid() == 0 ? 1 : 0;
+    }
+  }
+
+  private void restoreKeys(MapHandle handle, MapWriter map, long restoreTid, List<byte[]> keys) {
+    try (ReadTransaction past = beginPastRead(restoreTid)) {
+      MapReader pastMap = past.openMap(handle, NodeCache.NONE);
+      for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
+        List<byte[]> batchKeys = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));
+        pastMap.loadPaths(batchKeys);
+        map.loadPaths(batchKeys);
+        batchKeys.forEach(
+            key -> restoreEntry(map, key, map.findEntry(key), pastMap.findEntry(key)));
+      }
+    }
+  }
+
+  /** Writes the difference between the map's entries and those of {@code past}. */
+  private void restoreWholeMap(MapUndo undo, MapWriter map, ReadTransaction past) {
+    MapHandle handle = undo.getHandle();
+    try (ReadTransaction present = beginPastRead(transaction.getSnapshotTid())) {
+      boolean exists = present.exists(handle.rootOid());
+      if (undo.isCreated()) {
+        if (past.exists(handle.rootOid())) {
+          throw new UndoRefusedException(
+              "a commit replaced an object with a map", handle.rootOid());
+        }
+        if (exists) {
+          map.delete();
+          deletedCount++;
+        }
+        return;
+      }
+      if (exists) {
+        map.checkCurrent(KeyInterval.ALL);
+      } else {
+        transaction.replaceWithMap(handle);
+        references.ignoreTarget(handle.rootOid());
+        restoredCount++;
+      }
+      restoreEntries(
+          map, exists ? openCursor(present, handle) : () -> null, openCursor(past, handle));
+    }
+  }
+
+  private void restoreEntries(
+      MapWriter map, EntryCursor currentEntries, EntryCursor targetEntries) {
+    TreeEntry current = currentEntries.readNext();
+    TreeEntry target = targetEntries.readNext();
+    while (current != null || target != null) {
+      int order =
+          current == null
+              ? 1
+              : target == null ? -1 : Arrays.compareUnsigned(current.key(), target.key());
+      if (order != 0 || !BlockingHistory.areEqual(current, target)) {
+        byte[] key = Objects.requireNonNull(order < 0 ? current : target).key();
+        restoreEntry(map, key, order <= 0 ? current : null, order >= 0 ? target : null);
+      }
+      current = order <= 0 ? currentEntries.readNext() : current;
+      target = order >= 0 ? targetEntries.readNext() : target;
+    }
+  }
+
+  private void restoreEntry(
+      MapWriter map, byte[] key, @Nullable TreeEntry current, @Nullable TreeEntry target) {
+    references.addChange(
+        current == null ? NO_OIDS : current.referencedOids(),
+        target == null ? NO_OIDS : target.referencedOids());
+    if (target == null) {
+      map.remove(key);
+    } else {
+      map.put(target);
+    }
+    entryCount++;
+  }
+
+  private static EntryCursor openCursor(ReadTransaction snapshot, MapHandle handle) {
+    return snapshot.openMap(handle, NodeCache.NONE).openCursor(KeyInterval.ALL, false);
+  }
+
+  private ReadTransaction beginPastRead(long tid) {
+    return BlockingHistory.beginPastRead(core, reader.generation(), tid);
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tidemark.client.undo;
+
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.tree.WrittenMap;
+import dev.tidemark.tree.WrittenMap.Scope;
+import dev.tidemark.tree.WrittenMap.WrittenKey;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What undoes the writes of one map. First all its entries return to {@link #getWholeRestoreTid},
+ * if there is one. Then each of {@link #listKeys} follows.
+ */
+public final class MapUndo {
+  /**
+   * What undoes the writes of one key.
+   *
+   * @param restoreTid the snapshot whose entry it gets, or 0 if it has had only additions
+   * @param amount what is added afterwards
+   */
+  public record KeyUndo(byte[] key, long restoreTid, BigInteger amount) {
+    /** Returns {@link #amount} as a sum of additions, of which there is nearly always one. */
+    public long[] splitAmount() {
+      LongStream.Builder parts = LongStream.builder();
+      for (BigInteger rest = amount; rest.signum() != 0; ) {
+        long part =
+            rest.bitLength() < Long.SIZE ? rest.longValue() : rest.signum() * Long.MAX_VALUE;
+        parts.add(part);
+        rest = rest.subtract(BigInteger.valueOf(part));
+      }
+      return parts.build().toArray();
+    }
+  }
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class KeyState {
+    final long firstTid;
+    long overwriteTid = NEVER;
+
+    /** The sum of the additions before {@link #overwriteTid}. */
+    BigInteger addedAmount = BigInteger.ZERO;
+
+    KeyState(long firstTid) {
+      this.firstTid = firstTid;
+    }
+  }
+
+  private final MapHandle handle;
+  private final long initialTid;
+  private final long firstTid;
+  private final NavigableMap<byte[], KeyState> statesByKey = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The first undone commit that wrote every key. */
+  private long wholeTid = NEVER;
+
+  private boolean created;
+  private long firstOtherTid = NEVER;
+
+  /** {@code initialTid} precedes every undone commit. */
+  MapUndo(WrittenMap first, long firstTid, long initialTid) {
+    this.handle = new MapHandle(first.rootOid(), first.maxNodeBytes(), first.uncached());
+    this.firstTid = firstTid;
+    this.initialTid = initialTid;
+  }
+
+  public MapHandle getHandle() {
+    return handle;
+  }
+
+  /** Returns whether the first undone write of every key created the map. */
+  public boolean isCreated() {
+    return created;
+  }
+
+  /** Returns the snapshot before the first undone write of every key, or 0 if there is none. */
+  public long getWholeRestoreTid() {
+    return wholeTid == NEVER ? 0 : wholeTid - 1;
+  }
+
+  /** Returns the keys in ascending order. They share one snapshot where they can. */
+  public List<KeyUndo> listKeys() {
+    List<KeyUndo> keys = new ArrayList<>(statesByKey.size());
+    statesByKey.forEach(
+        (key, state) -> {
+          if (state.overwriteTid == NEVER) {
+            keys.add(new KeyUndo(key, 0, state.addedAmount.negate()));
+          } else if (state.overwriteTid < firstOtherTid) {
+            keys.add(new KeyUndo(key, initialTid, BigInteger.ZERO));
+          } else {
+            keys.add(new KeyUndo(key, state.overwriteTid - 1, state.addedAmount.negate()));
+          }
+        });
+    return created ? List.of() : keys;
+  }
+
+  /** Adds an undone write. TIDs ascend from call to call. */
+  void addUndoneWrite(long tid, WrittenMap write) {
+    if (wholeTid != NEVER) {
+      return;
+    }
+    if (write.scope() != Scope.KEYS) {
+      wholeTid = tid;
+      created = write.scope() == Scope.CREATED;
+    }
+    for (WrittenKey key : write.keys()) {
+      KeyState state = statesByKey.computeIfAbsent(key.key(), _ -> new KeyState(tid));
+      if (key.addedAmount() == null) {
+        state.overwriteTid = Math.min(state.overwriteTid, tid);
+      } else if (state.overwriteTid == NEVER) {
+        state.addedAmount = state.addedAmount.add(key.addedAmount());
+      }
+    }
+  }
+
+  /**
+   * Adds a write that is not undone, and returns whether it prevents the undo (M1).
+   *
+   * @param write null if the commit wrote the root as an object
+   */
+  boolean addOtherWrite(long tid, @Nullable WrittenMap write) {
+    firstOtherTid = Math.min(firstOtherTid, tid);
+    if (tid > wholeTid || write == null || write.scope() != Scope.KEYS) {
+      return tid > firstTid;
+    }
+    for (WrittenKey key : write.keys()) {
+      KeyState state = statesByKey.get(key.key());
+      if (state != null
+          && tid > (key.addedAmount() == null ? state.firstTid : state.overwriteTid)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,199 @@
+package dev.tidemark.client.undo;
+
+import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.LoggedCommit;
+import dev.tidemark.tree.WriteSet;
+import dev.tidemark.tree.WrittenMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * Decides from the change log what undoes some commits, and whether other commits prevent that (U1,
+ * journal/undo.md). It has no I/O. One thread uses it, in this order:
+ *
+ * <ol>
+ *   <li>The constructor takes the undone commits.
+ *   <li>{@link #addOtherCommit} takes the commits of {@link #createInterleavedScan}.
+ *   <li>{@link #addObject} takes the current and the restored state of each object.
+ *   <li>{@link #addOtherCommit} takes the commits of {@link #createLaterScan}.
+ *   <li>{@link #checkNoConflict}. The vote covers the commits after the snapshot.
+ * </ol>
+ */
+public final class UndoPlan {
+  /** The commits in {@code (afterTid, maxTid]} that {@code filter} selects. */
+  public record Scan(long afterTid, long maxTid, CommitFilter filter) {}
+
+  private final LongSortedSet undoneTids = new LongRBTreeSet();
+  private final Long2LongMap firstTidsByOid = new Long2LongLinkedOpenHashMap();
+  private final Map<Long, MapUndo> mapsByRootOid = new TreeMap<>();
+  private final LongSortedSet indexRootOids = new LongRBTreeSet();
+
+  /** The objects that another commit wrote after the first undone one, but before their own. */
+  private final LongSet previouslyWrittenOids = new LongOpenHashSet();
+
+  private final LongSortedSet deletedOids = new LongRBTreeSet();
+  private final LongSet referencedOids = new LongOpenHashSet();
+  private final LongSortedSet changedOids = new LongRBTreeSet();
+  private long conflictTid;
+
+  /** Takes one or more {@code undoneCommits} in ascending order, and retains none. */
+  public UndoPlan(Iterator<LoggedCommit> undoneCommits) {
+    undoneCommits.forEachRemaining(this::addUndoneCommit);
+  }
+
+  private void addUndoneCommit(LoggedCommit commit) {
+    long tid = commit.getTid();
+    undoneTids.add(tid);
+    WriteSet writeSet = WriteSet.decode(commit);
+    for (long oid : writeSet.objectOids()) {
+      firstTidsByOid.putIfAbsent(oid, tid);
+    }
+    for (WrittenMap write : writeSet.maps()) {
+      if (write.scope() == WrittenMap.Scope.INDEX) {
+        indexRootOids.add(write.rootOid());
+        continue;
+      }
+      MapUndo map =
+          mapsByRootOid.computeIfAbsent(
+              write.rootOid(), _ -> new MapUndo(write, tid, getInitialTid()));
+      map.addUndoneWrite(tid, write);
+      if (map.isCreated()) {
+        deletedOids.add(write.rootOid());
+      }
+    }
+  }
+
+  /** Returns the snapshot before the first undone commit. */
+  public long getInitialTid() {
+    return undoneTids.firstLong() - 1;
+  }
+
+  /** Returns the objects, and the roots of the maps, that the undo writes. */
+  public long[] listOids() {
+    return streamWithMaps(firstTidsByOid.keySet()).sorted().distinct().toArray();
+  }
+
+  /** Returns the roots of the written indexes, whose entries follow from their members. */
+  public long[] listIndexRootOids() {
+    return indexRootOids.toLongArray();
+  }
+
+  public Collection<MapUndo> getMaps() {
+    return mapsByRootOid.values();
+  }
+
+  public Scan createInterleavedScan() {
+    return createScan(undoneTids.firstLong(), undoneTids.lastLong(), listOids());
+  }
+
+  /** An object's own TID shows a later write, so only keys and references need the log. */
+  public Scan createLaterScan(long snapshotTid) {
+    long[] oids = streamWithMaps(deletedOids).toArray();
+    return createScan(
+        undoneTids.lastLong(), oids.length == 0 ? undoneTids.lastLong() : snapshotTid, oids);
+  }
+
+  /** Takes a commit of a scan, and ignores an undone one. */
+  public void addOtherCommit(LoggedCommit commit) {
+    long tid = commit.getTid();
+    if (undoneTids.contains(tid)) {
+      return;
+    }
+    WriteSet writeSet = WriteSet.decode(commit, mapsByRootOid::containsKey);
+    for (long oid : writeSet.objectOids()) {
+      MapUndo map = mapsByRootOid.get(oid);
+      if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)
+          || (map != null && map.addOtherWrite(tid, null))) {
+        addConflict(oid, tid);
+      } else if (firstTidsByOid.containsKey(oid)) {
+        previouslyWrittenOids.add(oid);
+      }
+    }
+    for (WrittenMap write : writeSet.maps()) {
+      if (Objects.requireNonNull(mapsByRootOid.get(write.rootOid())).addOtherWrite(tid, write)) {
+        addConflict(write.rootOid(), tid);
+      }
+    }
+    for (long oid : commit.record().getAddedReferences()) {
+      if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)
+          || mapsByRootOid.containsKey(oid)) {
+        referencedOids.add(oid);
+      }
+    }
+  }
+
+  /** Returns the objects by the snapshot whose version they get. They share one where they can. */
+  public Map<Long, LongList> groupObjectsByRestoreTid() {
+    Map<Long, LongList> oidsByTid = new TreeMap<>();
+    for (Long2LongMap.Entry entry : firstTidsByOid.long2LongEntrySet()) {
+      long oid = entry.getLongKey();
+      long tid = previouslyWrittenOids.contains(oid) ? entry.getLongValue() - 1 : getInitialTid();
+      oidsByTid.computeIfAbsent(tid, _ -> new LongArrayList()).add(oid);
+    }
+    return oidsByTid;
+  }
+
+  /**
+   * Takes an object's state, and returns whether the undo may write it.
+   *
+   * @param currentTid the start of its version in the snapshot
+   * @param isDeleted whether it exists there, but not at its restore TID
+   */
+  public boolean addObject(long oid, long currentTid, boolean isDeleted) {
+    if (!undoneTids.contains(currentTid)) {
+      addConflict(oid, currentTid);
+    }
+    if (isDeleted) {
+      deletedOids.add(oid);
+    }
+    return !changedOids.contains(oid);
+  }
+
+  /** Throws an {@link UndoRefusedException} if another commit prevents the undo. */
+  public void checkNoConflict() {
+    if (!changedOids.isEmpty()) {
+      throw new UndoRefusedException(
+          "later commits, such as TID %s, wrote the same objects or keys. Undo those too"
+              .formatted(conflictTid),
+          changedOids.toLongArray());
+    }
+    long[] linkedOids = deletedOids.longStream().filter(referencedOids::contains).toArray();
+    if (linkedOids.length > 0) {
+      throw new UndoRefusedException(
+          "later commits added references to objects that the undo would delete. Undo those too",
+          linkedOids);
+    }
+  }
+
+  private void addConflict(long oid, long tid) {
+    changedOids.add(oid);
+    conflictTid = Math.max(conflictTid, tid);
+  }
+
+  private LongStream streamWithMaps(LongSet oids) {
+    return LongStream.concat(
+        oids.longStream(), mapsByRootOid.keySet().stream().mapToLong(Long::longValue));
+  }
+
+  private static Scan createScan(long afterTid, long maxTid, long[] oids) {
+    return new Scan(
+        afterTid,
+        maxTid,
+        oids.length > CommitFilter.MAX_OID_COUNT
+            ? CommitFilter.ALL
+            : CommitFilter.ALL.withOids(oids).withReferences());
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides what undoes a set of commits, without I/O. */
+package dev.tidemark.client.undo;

@@ -1,0 +1,290 @@
+package dev.tidemark.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.BlobUpload;
+import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.protocol.CommitFilter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+final class UndoTest {
+  @RegisterExtension static final TestDatabase DATABASE = new TestDatabase();
+
+  record Note(String text, List<Ref<Note>> links) {
+    Note(String text) {
+      this(text, List.of());
+    }
+  }
+
+  record Post(String slug, Set<String> tags, int rank) {}
+
+  record Video(PersistentBlob content) {}
+
+  private static final Index<Post, String, Void> BY_SLUG =
+      Index.declareUnique("bySlug", Post.class, String.class, Post::slug);
+  private static final Index<Post, String, Void> BY_TAG =
+      Index.declareMultiValued("byTag", Post.class, String.class, Post::tags);
+  private static final Index<Post, Integer, Void> BY_RANK =
+      Index.declareNonUnique("byRank", Post.class, Integer.class, Post::rank);
+
+  private final ObjectDatabase database =
+      DATABASE.openDatabase(Note.class, Post.class, Video.class);
+
+  @Test
+  void revertsRestoresAndDeletesObjectsAndCanItselfBeUndone() {
+    Ref<Note> edited = createNote("old");
+    Ref<Note> deleted = createNote("deleted");
+    List<Ref<Note>> created = new ArrayList<>();
+    long tid =
+        commit(
+            tx -> {
+              created.add(tx.create(new Note("created")));
+              tx.set(edited, new Note("new", created)).delete(deleted);
+            });
+    ObjectDatabase reader = DATABASE.openDatabase(Note.class);
+    assertThat(findText(reader, deleted)).isEmpty();
+
+    long undoTid = DATABASE.openDatabase().undoCommits(tid);
+
+    assertThat(findText(reader, edited)).hasValue("old");
+    assertThat(findText(reader, deleted)).hasValue("deleted");
+    assertThat(findText(reader, created.getFirst())).isEmpty();
+    assertThat(reader.getClient().findCommit(undoTid).orElseThrow().undoneTids())
+        .containsExactly(tid);
+
+    database.undoCommits(undoTid);
+
+    assertThat(findText(reader, edited)).hasValue("new");
+    assertThat(findText(reader, deleted)).isEmpty();
+    assertThat(findText(reader, created.getFirst())).hasValue("created");
+    assertThatThrownBy(() -> database.getClient().run(tx -> tx.store(deleted.oid(), new byte[1])))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void namesTheObjectsThatOtherCommitsWroteAfterOrBetweenTheUndoneOnes() {
+    Ref<Note> between = createNote("0");
+    Ref<Note> after = createNote("0");
+    Ref<Note> before = createNote("0");
+    long firstTid = commit(tx -> tx.set(between, new Note("1")).set(after, new Note("1")));
+    long betweenTid = commit(tx -> tx.set(between, new Note("2")));
+    commit(tx -> tx.set(before, new Note("kept")));
+    long lastTid = commit(tx -> tx.set(between, new Note("3")).set(before, new Note("3")));
+    long afterTid = commit(tx -> tx.set(after, new Note("1")));
+
+    assertRefused("wrote the same", List.of(between, after), firstTid, lastTid);
+    assertThat(findText(database, before)).hasValue("3");
+
+    database.undoCommits(lastTid, firstTid, betweenTid, afterTid);
+
+    assertThat(
+            Stream.of(between, after, before).map(note -> findText(database, note).orElseThrow()))
+        .containsExactly("0", "0", "kept");
+  }
+
+  @Test
+  void neverLeavesOrRestoresAReferenceToADeletedObject() {
+    Ref<Note> source = createNote("source");
+    Ref<Note> target = createNote("target");
+    long creationTid = database.getClient().getLastTid();
+    commit(tx -> tx.set(source, new Note("linked", List.of(target))));
+    assertRefused("added references", List.of(target), creationTid);
+
+    long unlinkTid = commit(tx -> tx.set(source, new Note("unlinked")));
+    long deletionTid = commit(tx -> tx.delete(target));
+    assertRefused("are deleted", List.of(target), unlinkTid);
+
+    database.undoCommits(unlinkTid, deletionTid);
+    assertThat(findText(database, source)).hasValue("linked");
+    assertThat(findText(database, target)).hasValue("target");
+  }
+
+  @Test
+  void restoresKeysAndNegatesAdditionsBesideOtherWriters() {
+    PersistentSortedMap<Integer, String> map = createMap(Map.of(1, "one", 2, "two"));
+    PersistentCounter counter = database.run(tx -> PersistentCounter.create(tx).add(tx, 100));
+    long firstTid =
+        commit(
+            tx -> {
+              map.putAll(tx, Map.of(1, "bad", 3, "bad")).remove(tx, 2);
+              counter.add(tx, Long.MIN_VALUE);
+            });
+    commit(tx -> counter.add(tx, 5));
+    commit(tx -> map.putAll(tx, Map.of(4, "kept", 5, "kept")));
+    long lastTid = commit(tx -> map.put(tx, 4, "bad"));
+
+    database.undoCommits(firstTid, lastTid);
+
+    assertThat(readMap(map)).isEqualTo(Map.of(1, "one", 2, "two", 4, "kept", 5, "kept"));
+    assertThat(database.<Long>read(counter::get)).isEqualTo(105);
+  }
+
+  @Test
+  void refusesAKeyThatWasWrittenAgainEvenWithTheSameValue() {
+    PersistentSortedMap<Integer, String> map = createMap(Map.of());
+    long tid = commit(tx -> map.put(tx, 1, "same"));
+    commit(tx -> map.put(tx, 1, "same"));
+
+    assertRefused("wrote the same", List.of(new Ref<>(map.handle.rootOid())), tid);
+  }
+
+  @Test
+  void undoesTheClearingDeletionAndCreationOfAMap() {
+    Map<Integer, String> entries = new TreeMap<>();
+    IntStream.range(0, 3000).forEach(key -> entries.put(key, "value " + key));
+    PersistentSortedMap<Integer, String> map = createMap(entries);
+    List<Long> tids = new ArrayList<>(List.of(database.getClient().getLastTid()));
+
+    for (ObjectDatabase.Action<ObjectTransaction> change :
+        List.<ObjectDatabase.Action<ObjectTransaction>>of(
+            tx -> map.clear(tx).put(tx, -1, "new"), map::delete)) {
+      long putTid = commit(tx -> map.put(tx, 7, "changed"));
+      long changeTid = commit(change);
+      tids.addAll(List.of(putTid, changeTid, database.undoCommits(putTid, changeTid)));
+      assertThat(readMap(map)).isEqualTo(entries);
+      assertThat(database.read(map::checkStructure).entryCount()).isEqualTo(entries.size());
+    }
+
+    database.undoCommits(tids.stream().mapToLong(Long::longValue).toArray());
+    assertThatThrownBy(() -> readMap(map)).isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @Test
+  void keepsEveryIndexExactIncludingOneThatWasAddedLater() {
+    IndexedCollection<Post> posts = database.openCollection("exact", Post.class, BY_SLUG, BY_TAG);
+    List<Post> originals =
+        List.of(
+            new Post("a", Set.of("x"), 1),
+            new Post("b", Set.of("y"), 2),
+            new Post("c", Set.of("x", "y"), 3));
+    List<Ref<Post>> references =
+        database.run(tx -> originals.stream().map(post -> posts.insert(tx, post)).toList());
+    long exchangeTid =
+        commit(
+            tx -> {
+              tx.set(references.get(0), new Post("spare", Set.of(), 9));
+              tx.set(references.get(1), new Post("a", Set.of("z"), 9));
+              tx.set(references.get(0), new Post("b", Set.of("z"), 9)).delete(references.get(2));
+            });
+    posts.buildIndex(BY_RANK);
+    long insertionTid = commit(tx -> posts.insert(tx, new Post("c", Set.of("z"), 9)));
+
+    assertRefused("unique keys", List.of(references.get(2)), exchangeTid);
+    assertThatThrownBy(() -> database.getClient().run(tx -> tx.undoCommits(insertionTid)))
+        .hasMessageContaining("ObjectDatabase.undoCommits");
+    DATABASE.openDatabase().undoCommits(exchangeTid, insertionTid);
+
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.checkIndexes(snapshot).violations()).isEmpty();
+      assertThat(posts.select(snapshot, BY_SLUG).listValues()).isEqualTo(originals);
+      assertThat(posts.select(snapshot, BY_RANK).listValues()).isEqualTo(originals);
+      assertThat(posts.select(snapshot, BY_TAG).equalTo("z").countEntries()).isZero();
+    }
+  }
+
+  @Test
+  void refusesEveryCommitOfAnIndexBuild() {
+    IndexedCollection<Post> posts = database.openCollection("built", Post.class, BY_SLUG);
+    long startTid = commit(tx -> posts.insert(tx, new Post("a", Set.of(), 1)));
+    posts.buildIndex(BY_RANK);
+    TidemarkClient client = database.getClient();
+
+    assertThat(
+            client
+                .getHistory()
+                .listCommits(startTid, client.getLastTid(), CommitFilter.ALL)
+                .toList())
+        .isNotEmpty()
+        .allSatisfy(
+            commit ->
+                assertThatThrownBy(() -> database.undoCommits(commit.getTid()))
+                    .isInstanceOf(UndoRefusedException.class));
+  }
+
+  @Test
+  void restoresADeletedBlobAndDeletesACreatedOne() throws IOException {
+    byte[] content = new byte[3 << 20];
+    new Random(1).nextBytes(content);
+    PersistentBlob blob;
+    try (BlobUpload upload = database.getClient().uploadBlob(new ByteArrayInputStream(content))) {
+      blob = database.run(tx -> PersistentBlob.create(tx, upload));
+    }
+    long creationTid = database.getClient().getLastTid();
+    long deletionTid = commit(blob::delete);
+
+    long undoTid = database.undoCommits(deletionTid);
+    assertThat(database.<InputStream>read(blob::openStream)).hasBinaryContent(content);
+
+    database.undoCommits(creationTid, deletionTid, undoTid);
+    assertThatThrownBy(() -> database.<InputStream>read(blob::openStream))
+        .isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @Test
+  void refusesATidThatNoCommitHas() {
+    createNote("first");
+    long tid = database.getClient().getLastTid();
+
+    assertRefused("no commit has the TID 1", List.of(), 1, tid);
+    assertThatThrownBy(() -> database.undoCommits(tid + 1_000_000_000))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(database::undoCommits).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private void assertRefused(String reason, List<Ref<?>> objects, long... tids) {
+    assertThatThrownBy(() -> database.undoCommits(tids))
+        .hasMessageContaining(reason)
+        .isInstanceOfSatisfying(
+            UndoRefusedException.class,
+            refusal ->
+                assertThat(refusal.getOids())
+                    .containsExactly(objects.stream().mapToLong(Ref::oid).toArray()));
+  }
+
+  private long commit(ObjectDatabase.Action<ObjectTransaction> body) {
+    try (ObjectTransaction transaction = database.beginLatest()) {
+      body.accept(transaction);
+      return transaction.commit();
+    }
+  }
+
+  private Ref<Note> createNote(String text) {
+    return database.run(tx -> tx.create(new Note(text)));
+  }
+
+  private PersistentSortedMap<Integer, String> createMap(Map<Integer, String> entries) {
+    return database.run(
+        tx -> PersistentSortedMap.create(tx, Integer.class, String.class).putAll(tx, entries));
+  }
+
+  private Map<Integer, String> readMap(PersistentSortedMap<Integer, String> map) {
+    return database.read(
+        snapshot ->
+            map.select(snapshot).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
+  private static Optional<String> findText(ObjectDatabase reader, Ref<Note> reference) {
+    try (ObjectSnapshot snapshot = reader.beginLatest()) {
+      return snapshot.find(reference).map(Note::text);
+    }
+  }
+}
