@@ -12,6 +12,17 @@ public interface LogListener {
   void apply(LogPosition position, byte[] entry);
 
   /**
+   * Announces an entry that will probably be applied at {@code index}, so that the state machine
+   * can start its reads. An entry may be applied without it, or be replaced after it. Must not
+   * block.
+   *
+   * @return false to get this entry again later
+   */
+  default boolean prefetchEntry(long index, byte[] entry) {
+    return true;
+  }
+
+  /**
    * Reports the leader, or null while none is known. Calls come in order and must not block. When
    * {@code leader} is this server, the log accepts appends for {@code term}, and the state is one
    * that the log continues: no copy will replace it in that term.

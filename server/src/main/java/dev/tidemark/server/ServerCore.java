@@ -27,6 +27,7 @@ import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.server.state.EntryPrefetcher;
 import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
@@ -67,6 +68,7 @@ public final class ServerCore {
   private final Map<Scheduler, SessionGroup> groupsByScheduler = new HashMap<>();
   private final List<SessionGroup> groups = new CopyOnWriteArrayList<>();
   private final StateMachine stateMachine;
+  private final EntryPrefetcher prefetcher;
   private final Barriers barriers;
   private final ApplyReporter applyReporter;
   private final CommitContext commitContext;
@@ -110,6 +112,10 @@ public final class ServerCore {
             ChangeTail.computeCapacity(settings.changeTailBytes(), settings.heapBytes()),
             counters,
             this::onEntryApplied);
+    prefetcher =
+        new EntryPrefetcher(
+            environment.store(),
+            scheduler.guard(environment.store().getWorkers().reads().executor()));
     Supplier<ReplicatedState> state = stateMachine::getState;
     Executor catchUpExecutor = scheduler.guard(environment.catchUpExecutor());
     barriers = new Barriers(scheduler, environment.random().nextLong(), this::sendBarrier);
@@ -201,6 +207,12 @@ public final class ServerCore {
     Runnable application =
         () -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry));
     applyReporter.timeEntry(scheduler.guard(application));
+    prefetcher.onEntryApplied(position.index());
+  }
+
+  /** See {@link LogListener#prefetchEntry}. */
+  public boolean prefetchEntry(long index, byte[] entry) {
+    return prefetcher.offerEntry(index, entry);
   }
 
   /** See {@link LogListener#onLeaderChanged}. */

@@ -91,6 +91,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void requestChainMerge(long oid) {
+    store.requestChainMerge(oid);
+  }
+
+  @Override
   public void requestMetadataScrub() {
     store.requestMetadataScrub();
   }

@@ -16,6 +16,12 @@ public interface StoreMaintenance {
   /** Has a background thread verify and repair the mirrored files: the index and the manifest. */
   default void requestMetadataScrub() {}
 
+  /**
+   * Has a background thread replace the current version of {@code oid} with a whole record, if it
+   * takes more than two reads. Does not block, and may ignore the request under overload.
+   */
+  default void requestChainMerge(long oid) {}
+
   /** Replaces a damaged record with an intact copy of the same version from another server. */
   void repair(Version version);
 

@@ -197,6 +197,16 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return new KeyOperations(output.array(), selectedOffsets);
   }
 
+  /** Returns the operations in {@code [start, end)}. */
+  public KeyOperations sliceOperations(int start, int end) {
+    if (end - start == getCount()) {
+      return this;
+    }
+    int[] sliceOffsets = new int[end - start + 1];
+    Arrays.setAll(sliceOffsets, index -> getSizeBytes(start, start + index));
+    return new KeyOperations(Arrays.copyOfRange(data, offsets[start], offsets[end]), sliceOffsets);
+  }
+
   public TreeEntry getEntry(int index) {
     return TreeEntry.read(data, offsets[index] + 1);
   }

@@ -44,6 +44,7 @@ final class Applier {
   private final ReentrantLock stepLock = new ReentrantLock();
 
   private final LogReader reader;
+  private final Lookahead lookahead;
   private volatile boolean stopped;
   private volatile LogPosition initialPosition;
   private volatile long appliedIndex;
@@ -68,6 +69,7 @@ final class Applier {
     this.thread = thread;
     this.executor = executor;
     reader = log.createReader();
+    lookahead = new Lookahead(listener);
     initialPosition = checkpoint;
     appliedIndex = Math.max(checkpoint.index(), CommitPoint.FOUNDING_INDEX);
     stateIndex = new AtomicLong(appliedIndex);
@@ -97,6 +99,7 @@ final class Applier {
       applicableIndex = index;
       requestStep();
     }
+    lookahead.announceTail(log.getTail(), appliedIndex);
   }
 
   /** Asks for one attempt to copy the state, unless it covers {@code minimumIndex} by then. */
@@ -175,6 +178,7 @@ final class Applier {
       }
       return false;
     }
+    lookahead.announceEntries(batch.entries());
     for (Entry entry : batch.entries()) {
       if (stopped) {
         break;

@@ -125,6 +125,11 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   @Override
+  public boolean prefetchEntry(long index, byte[] entry) {
+    return replica.getCore().prefetchEntry(index, entry);
+  }
+
+  @Override
   public void onLeaderChanged(long newTerm, @Nullable Member newLeader) {
     LOGGER.info(
         "Term {}: the leader is {}",

@@ -1,5 +1,6 @@
 package dev.tidemark.server.replica;
 
+import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.protocol.Version;
@@ -17,6 +18,7 @@ import dev.tidemark.server.copy.Scrubber;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
@@ -76,7 +78,12 @@ public final class Replica implements AutoCloseable {
           new ServerEnvironment(
               config.getSelf().id(),
               config.get(Settings.SUPERSEDED_SERVERS).servers(),
-              new NodeCachingStore(repairingStore),
+              new NodeCachingStore(
+                  repairingStore,
+                  HeapShare.NODE_CACHE.getBytes(),
+                  NodeWorkers.create(
+                      createPool("nodes", NodeWorkers.THREAD_COUNT),
+                      Runtime.getRuntime().availableProcessors())),
               new PeerBackedChangeLog(
                   changeLog,
                   resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),

@@ -7,8 +7,10 @@ import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +62,40 @@ final class ChangedNodes implements NodeStore {
       cached.markReferenced();
       return cached;
     }
-    cached = store.loadNode(oid, evaluation.previousTid);
+    return addLoadedNode(evaluation.loadNode(map.rootOid(), oid));
+  }
+
+  /** Loads in parallel the stored nodes {@code oids} whose {@code entries} are null. */
+  private void loadMissingNodes(long[] oids, @Nullable CachedNode[] entries) {
+    LongArrayList missingOids = new LongArrayList(0);
+    for (int index = 0; index < oids.length; index++) {
+      if (entries[index] == null
+          && !missingOids.contains(oids[index])
+          && !store.isDecoded(oids[index], evaluation.previousTid)) {
+        missingOids.add(oids[index]);
+      }
+    }
+    if (missingOids.size() > 1) {
+      CachedNode[] loaded = new CachedNode[missingOids.size()];
+      store
+          .getWorkers()
+          .reads()
+          .forEachIndex(
+              loaded.length,
+              index ->
+                  loaded[index] =
+                      store.loadNode(missingOids.getLong(index), evaluation.previousTid));
+      Arrays.stream(loaded).forEach(this::addLoadedNode);
+    }
+  }
+
+  private CachedNode addLoadedNode(CachedNode cached) {
+    table.evictAboveSlack();
+    table.putNode(cached);
     for (Patch patch : leafPatches.subList(patchesByOid.size(), leafPatches.size())) {
       patchesByOid.put(patch.oid(), patch);
     }
-    Patch evictedPatch = patchesByOid.get(oid);
+    Patch evictedPatch = patchesByOid.get(cached.oid);
     if (evictedPatch != null) {
       cached.restorePatch(tid, evictedPatch);
     }
@@ -74,6 +105,7 @@ final class ChangedNodes implements NodeStore {
   @Override
   public List<TreeNode> getNodes(long[] oids) {
     @Nullable CachedNode[] entries = table.findNodes(oids);
+    loadMissingNodes(oids, entries);
     List<TreeNode> result = new ArrayList<>(oids.length);
     for (int index = 0; index < oids.length; index++) {
       CachedNode cached = entries[index];
@@ -101,8 +133,10 @@ final class ChangedNodes implements NodeStore {
 
   @Override
   public void prefetchNodes(long[] oids) {
+    @Nullable CachedNode[] entries = table.findNodes(oids);
+    loadMissingNodes(oids, entries);
     int sum = 0;
-    for (CachedNode cached : table.findNodes(oids)) {
+    for (CachedNode cached : entries) {
       sum += cached == null ? 0 : cached.touchBuffer();
     }
     touchedSum = sum;

@@ -1,6 +1,9 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.tree.TreeNode;
+import java.util.List;
+import java.util.ListIterator;
 import java.util.function.LongSupplier;
 
 /** What the maps of one commit share while the {@link MapEvaluator} evaluates it. */
@@ -15,20 +18,50 @@ final class CommitEvaluation {
   /** What is left of the commit's allowance for changed nodes that will be cached. */
   private long cacheableBytes;
 
+  private final List<Mutation> mutations;
+
+  /** The first of the {@link #mutations} that {@link #loadNode} has neither read nor passed. */
+  private int unreadIndex;
+
   CommitEvaluation(
       NodeCachingStore store,
       NodeTable table,
       LeafHints leafHints,
-      long tid,
+      Command.Commit commit,
       long previousTid,
       LongSupplier oidAllocator) {
     this.store = store;
     this.table = table;
     this.leafHints = leafHints;
-    this.tid = tid;
+    this.tid = commit.tid();
+    this.mutations = commit.mutations();
     this.previousTid = previousTid;
     this.oidAllocator = oidAllocator;
     this.cacheableBytes = table.getSlackBytes();
+  }
+
+  /**
+   * Returns a node of the map {@code rootOid} that the table lacks. If nothing has prefetched it,
+   * the first nodes of this map and of the following ones are read together.
+   */
+  CachedNode loadNode(long rootOid, long oid) {
+    CachedNode node = store.takePrefetchedNode(oid, previousTid);
+    if (node != null) {
+      return node;
+    }
+    while (unreadIndex < mutations.size() && mutations.get(unreadIndex).oid() < rootOid) {
+      unreadIndex++;
+    }
+    if (unreadIndex < mutations.size()
+        && mutations.get(unreadIndex).oid() == rootOid
+        && store.getWorkers().reads().maxThreadCount() > 1) {
+      ListIterator<Mutation> unread = mutations.listIterator(unreadIndex);
+      NodeBatch batch = new NodeBatch();
+      new UnreadWrites(unread).fillBatch(batch, store);
+      store.prefetchBatch(batch, previousTid);
+      unreadIndex = unread.nextIndex();
+    }
+    return store.loadNode(oid, previousTid);
   }
 
   /** Returns whether the changed {@code node} may be cached. */

@@ -74,8 +74,7 @@ public final class MapEvaluator implements CommitEvaluator {
           commit.tid(),
           table -> {
             CommitEvaluation evaluation =
-                new CommitEvaluation(
-                    store, table, leafHints, commit.tid(), previousTid, oidAllocator);
+                new CommitEvaluation(store, table, leafHints, commit, previousTid, oidAllocator);
             Queue<LeafChanges> updatedMaps = new ArrayDeque<>(prepared.maps().size());
             for (DecodedMap map : prepared.maps()) {
               updatedMaps.add(updateLeaves(evaluation, map));

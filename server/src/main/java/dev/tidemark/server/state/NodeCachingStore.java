@@ -6,15 +6,20 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.CachedNode.Selection;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.RequiredNodes;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
@@ -46,6 +51,17 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   private static final int MAX_BUILT_VERSIONS = 4096;
   private static final int CAPACITY_BYTES_PER_BUILT_VERSION = 1 << 20;
 
+  /** The part of the capacity that holds {@link PrefetchedNodes}. */
+  private static final int PREFETCH_DIVISOR = 8;
+
+  private static final long MAX_PREFETCH_BYTES = 64 << 20;
+
+  /** For this many commits after a miss, log entries are read ahead. */
+  private static final int COLD_COMMIT_COUNT = 4096;
+
+  private final NodeWorkers workers;
+  private final PrefetchedNodes prefetchedNodes;
+  private final AtomicInteger remainingColdCommits = new AtomicInteger(COLD_COMMIT_COUNT);
   private final NodeTable table;
   private final AtomicReferenceArray<@Nullable BuiltVersion> builtVersions;
 
@@ -55,14 +71,21 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   private final LongAdder writtenNodeBytes = new LongAdder();
   private volatile long evaluatedTid;
 
-  /** Uses up to {@link HeapShare#NODE_CACHE}. */
+  /** Uses up to {@link HeapShare#NODE_CACHE}, and no other threads. */
   public NodeCachingStore(ObjectStore store) {
     this(store, HeapShare.NODE_CACHE.getBytes());
   }
 
   public NodeCachingStore(ObjectStore store, long capacityBytes) {
+    this(store, capacityBytes, NodeWorkers.NONE);
+  }
+
+  public NodeCachingStore(ObjectStore store, long capacityBytes, NodeWorkers workers) {
     super(store);
-    table = new NodeTable(capacityBytes);
+    this.workers = workers;
+    long prefetchBytes = Math.min(MAX_PREFETCH_BYTES, capacityBytes / PREFETCH_DIVISOR);
+    prefetchedNodes = new PrefetchedNodes(store, prefetchBytes);
+    table = new NodeTable(capacityBytes - prefetchBytes);
     builtVersions =
         new AtomicReferenceArray<>(
             Math.clamp(capacityBytes / CAPACITY_BYTES_PER_BUILT_VERSION, 1, MAX_BUILT_VERSIONS));
@@ -87,16 +110,97 @@ public final class NodeCachingStore extends ForwardingObjectStore {
    * @param blocking whether to wait for the disk instead of throwing a {@link NotResidentException}
    */
   public void readRequiredNodes(long tid, long rootOid, MapWrite write, boolean blocking) {
-    RequiredNodes.readNodes(oid -> readNode(oid, tid, blocking), this::isCached, rootOid, write);
+    if (blocking && write.action() == MapWrite.Action.UPDATE) {
+      readRequiredNodes(tid, Map.of(rootOid, write));
+    } else {
+      RequiredNodes.readNodes(
+          oid -> readNode(oid, tid, blocking), oid -> isDecoded(oid, tid), rootOid, write);
+    }
+  }
+
+  /**
+   * Reads the nodes that the key operations of {@code writesByRootOid} need at the published {@code
+   * tid}, in parallel, and keeps them decoded for apply.
+   */
+  public void readRequiredNodes(long tid, Map<Long, MapWrite> writesByRootOid) {
+    NodeBatch batch = new NodeBatch();
+    for (Map.Entry<Long, MapWrite> entry : writesByRootOid.entrySet()) {
+      for (int next = 0; next < entry.getValue().operations().getCount(); ) {
+        next = batch.addOperations(entry.getKey(), entry.getValue(), next);
+        if (batch.isFull()) {
+          batch.readNodes(this, tid);
+          batch = new NodeBatch();
+        }
+      }
+    }
+    batch.readNodes(this, tid);
+  }
+
+  /** Reads {@code batch} as a hint, and returns the size of the nodes that it has loaded. */
+  long prefetchBatch(NodeBatch batch, long tid) {
+    try {
+      long loadedBytes = batch.readNodes(this, tid);
+      if (loadedBytes > 0) {
+        remainingColdCommits.set(COLD_COMMIT_COUNT);
+      }
+      return loadedBytes;
+    } catch (MalformedTreeException | DamagedRecordException | UncheckedIOException _) {
+      // The map does not exist at tid, or apply reports the failure when it needs the node.
+      return 0;
+    }
+  }
+
+  /** Loads the nodes at {@code tid} in parallel, and keeps them for apply. */
+  CachedNode[] prefetchNodes(long[] oids, long tid) {
+    CachedNode[] nodes = new CachedNode[oids.length];
+    workers
+        .reads()
+        .forEachIndex(
+            oids.length,
+            index -> {
+              Version version = store.load(oids[index], tid);
+              nodes[index] = createOwnedEntry(version);
+              prefetchedNodes.putNode(nodes[index], version.endTid());
+            });
+    return nodes;
+  }
+
+  /** Returns the node at {@code tid}, or null if that needs the store. */
+  @Nullable TreeNode findDecodedNode(long oid, long tid) {
+    Selection selection = selectVersion(oid, tid);
+    if (selection != null) {
+      return selection.patchBytes() == 0
+          ? selection.node().base
+          : buildVersion(selection, false).node();
+    }
+    CachedNode prefetched = prefetchedNodes.findNode(oid, tid);
+    return prefetched == null ? null : prefetched.base;
+  }
+
+  /** Returns the last commit that is both evaluated and stored. */
+  long getStoredTid() {
+    return Math.min(evaluatedTid, store.getLastTid());
+  }
+
+  boolean hasRecentMisses() {
+    return remainingColdCommits.get() > 0;
+  }
+
+  long getPrefetchCapacityBytes() {
+    return prefetchedNodes.getCapacityBytes();
+  }
+
+  public NodeWorkers getWorkers() {
+    return workers;
   }
 
   /** Returns whether apply would find the node {@code oid} in memory, and delays its eviction. */
-  private boolean isCached(long oid) {
+  boolean isDecoded(long oid, long tid) {
     CachedNode node = table.findNode(oid);
     if (node != null) {
       node.markReferenced();
     }
-    return node != null;
+    return node != null || prefetchedNodes.findNode(oid, tid) != null;
   }
 
   @Override
@@ -138,11 +242,9 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   }
 
   private TreeNode readNode(long oid, long tid, boolean blocking) {
-    Selection selection = selectVersion(oid, tid);
-    if (selection != null) {
-      return selection.patchBytes() == 0
-          ? selection.node().base
-          : buildVersion(selection, false).node();
+    TreeNode decoded = findDecodedNode(oid, tid);
+    if (decoded != null) {
+      return decoded;
     }
     long stamp = lock.tryOptimisticRead();
     long cacheTid = evaluatedTid;
@@ -170,8 +272,26 @@ public final class NodeCachingStore extends ForwardingObjectStore {
         table.evictNodes();
       }
     } finally {
-      lock.unlockWrite(writeStamp);
+      unlockTable(writeStamp);
     }
+  }
+
+  /** Also has the store merge the chains of evicted nodes, whose next read is from the disk. */
+  private void unlockTable(long writeStamp) {
+    long[] evictedOids = table.takeEvictedChainOids();
+    lock.unlockWrite(writeStamp);
+    for (long oid : evictedOids) {
+      store.requestChainMerge(oid);
+    }
+  }
+
+  private static CachedNode createOwnedEntry(Version version) {
+    CachedNode node =
+        createEntry(version, NodeEnvelopes.decodeNode(version.oid(), version.envelope()));
+    if (node == null) {
+      throw new MalformedTreeException("the servers do not own node " + version.oid());
+    }
+    return node;
   }
 
   /** Returns null for a node that clients still write. */
@@ -227,18 +347,27 @@ public final class NodeCachingStore extends ForwardingObjectStore {
       T result = evaluation.apply(table);
       table.evictNodes();
       evaluatedTid = tid;
+      if (hasRecentMisses()) {
+        remainingColdCommits.decrementAndGet();
+      }
       return result;
     } finally {
-      lock.unlockWrite(stamp);
+      unlockTable(stamp);
     }
   }
 
-  /** Caches a node that the servers own and the table lacks, within {@link #updateTable}. */
+  /** Returns a node that the table lacks, or null unless it was prefetched. */
+  @Nullable CachedNode takePrefetchedNode(long oid, long previousTid) {
+    return prefetchedNodes.takeNode(oid, previousTid);
+  }
+
+  /** Returns a node that the table lacks. Workers of the apply thread may call it. */
   CachedNode loadNode(long oid, long previousTid) {
-    table.evictAboveSlack();
-    Version version = store.load(oid, previousTid);
-    CachedNode node = createEntry(version, NodeEnvelopes.decodeNode(oid, version.envelope()));
-    table.putNode(Objects.requireNonNull(node, "the servers do not own the node"));
-    return node;
+    CachedNode node = takePrefetchedNode(oid, previousTid);
+    if (node != null) {
+      return node;
+    }
+    remainingColdCommits.set(COLD_COMMIT_COUNT);
+    return createOwnedEntry(store.load(oid, previousTid));
   }
 }

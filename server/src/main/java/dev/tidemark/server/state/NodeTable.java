@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -25,6 +26,8 @@ final class NodeTable {
 
   /** The {@link #successors} that have left the table. They count as superseded. */
   private final Set<CachedNode> removedSuccessors = new HashSet<>();
+
+  private final LongArrayList evictedChainOids = new LongArrayList();
 
   private volatile AtomicReferenceArray<@Nullable CachedNode> slots =
       new AtomicReferenceArray<>(16);
@@ -148,9 +151,19 @@ final class NodeTable {
         node.referenced = false;
       } else if (node != null) {
         removeNode(node.oid);
+        if (node.getBufferBytes() > 0 || node.baseChainLength > 0) {
+          evictedChainOids.add(node.oid);
+        }
         dropSupersededNodes();
       }
     }
+  }
+
+  /** Returns the patched nodes that were evicted since the last call. */
+  long[] takeEvictedChainOids() {
+    long[] oids = evictedChainOids.toLongArray();
+    evictedChainOids.clear();
+    return oids;
   }
 
   private void dropSupersededNodes() {

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
@@ -7,6 +8,8 @@ import dev.tidemark.tree.NodeLimits;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -18,23 +21,74 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces chains of patches with whole records of the same version, oldest chain first, as a
  * buffer pool writes back its dirty pages. That frees the oldest segments of patches, and returns a
- * leaf that is no longer written to one read. Confined to the maintenance thread.
+ * leaf that is no longer written to one read. The chain of a node that leaves the server's cache is
+ * merged at once, so that a cold node takes at most two reads (M10). Thread-safe.
  */
 final class ChainMerger {
   private static final Logger logger = LoggerFactory.getLogger(ChainMerger.class);
   private static final int SPACE_CHECK_CHAINS = 256;
 
+  /** Further requests are ignored, and their chains merged when they are old. */
+  private static final int MAX_REQUEST_COUNT = 1 << 16;
+
   private final StoreState store;
+  private final ParallelLoop workers;
+
+  /** Guarded by itself. */
+  private final LongLinkedOpenHashSet requestedOids = new LongLinkedOpenHashSet();
+
   private final VersionReader reader;
   private final BooleanSupplier stopping;
 
-  ChainMerger(StoreState store, VersionReader reader, BooleanSupplier stopping) {
+  ChainMerger(
+      StoreState store, VersionReader reader, ParallelLoop workers, BooleanSupplier stopping) {
+    this.workers = workers;
     this.store = store;
     this.reader = reader;
     this.stopping = stopping;
   }
 
-  /** Merges the chains that are due, and returns whether there were any. */
+  void requestMerge(long oid) {
+    if (hasLongChain(oid)) {
+      synchronized (requestedOids) {
+        if (requestedOids.size() < MAX_REQUEST_COUNT) {
+          requestedOids.add(oid);
+        }
+      }
+    }
+  }
+
+  private boolean hasLongChain(long oid) {
+    return RecordAddress.getChainLength(store.index.getAddress(oid)) > 1;
+  }
+
+  /** Merges the next requested chains, and returns whether there were any. */
+  boolean mergeRequestedChains() throws IOException {
+    LongList oids = new LongArrayList();
+    synchronized (requestedOids) {
+      while (!requestedOids.isEmpty() && oids.size() < SPACE_CHECK_CHAINS) {
+        oids.add(requestedOids.removeFirstLong());
+      }
+    }
+    oids.removeIf((long oid) -> !hasLongChain(oid));
+    return !oids.isEmpty() && tryMergeBatch(oids);
+  }
+
+  /** Returns false if the disk has no space for the merged records. */
+  private boolean tryMergeBatch(LongList oids) throws IOException {
+    if (!store.hasSpaceFor(SPACE_CHECK_CHAINS * (long) NodeLimits.MAX_NODE_BYTES)) {
+      return false;
+    }
+    mergeChains(oids);
+    return true;
+  }
+
+  /** Ends the chains of {@code oids} in parallel. */
+  void mergeChains(LongList oids) {
+    workers.forEachIndex(oids.size(), index -> mergeChain(oids.getLong(index)));
+  }
+
+  /** Merges the chains that are due, and returns whether there were any. One caller at a time. */
   boolean mergeOldestChains() throws IOException {
     List<Segment> dueSegments = selectSegments();
     if (dueSegments.isEmpty()) {
@@ -43,15 +97,16 @@ final class ChainMerger {
     IntSet dueIds = new IntOpenHashSet();
     dueSegments.forEach(segment -> dueIds.add(segment.id));
     LongArrayList oids = store.index.listChains(dueIds::contains);
-    for (int index = 0; index < oids.size() && !stopping.getAsBoolean(); index++) {
-      if (index % SPACE_CHECK_CHAINS == 0
-          && !store.hasSpaceFor(SPACE_CHECK_CHAINS * (long) NodeLimits.MAX_NODE_BYTES)) {
+    for (int start = 0;
+        start < oids.size() && !stopping.getAsBoolean();
+        start += SPACE_CHECK_CHAINS) {
+      mergeRequestedChains();
+      if (!tryMergeBatch(oids.subList(start, Math.min(oids.size(), start + SPACE_CHECK_CHAINS)))) {
         return false;
       }
-      mergeChain(oids.getLong(index));
     }
     for (Segment segment : dueSegments) {
-      if (segment.liveBytes > 0 && !stopping.getAsBoolean()) {
+      if (store.hasLiveBytes(segment) && !stopping.getAsBoolean()) {
         segment.damaged = true;
         logger.warn(
             "Segment {} and all later segments of patches are kept until its damaged chains are replaced",
@@ -96,7 +151,7 @@ final class ChainMerger {
   }
 
   /** Ends the chain that is current at the call, unless it is damaged. */
-  void mergeChain(long oid) {
+  private void mergeChain(long oid) {
     long baseAddress = store.index.getWholeAddress(oid);
     long address = store.index.getAddress(oid);
     // A leaf that keeps changing under this loop soon fills its chain.

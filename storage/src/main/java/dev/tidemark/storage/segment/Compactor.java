@@ -2,6 +2,8 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.DamagedRecordException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Empties segments by copying their current records to the cold stream. Superseded records stay
  * where their successors point, and the segment is deleted once the horizon passes the last of
  * them. Patches point to their base, so it is not copied but merged with them. Confined to the
- * maintenance thread.
+ * compactor thread.
  */
 final class Compactor {
   private static final Logger logger = LoggerFactory.getLogger(Compactor.class);
@@ -54,7 +56,7 @@ final class Compactor {
     } catch (DamagedRecordException e) {
       logger.warn(e.getMessage());
     }
-    if (segment.liveBytes > 0 && !stopping.getAsBoolean()) {
+    if (store.hasLiveBytes(segment) && !stopping.getAsBoolean()) {
       segment.damaged = true;
       logger.warn("Segment {} is kept until its damaged records are replaced", segment.getPath());
     }
@@ -112,6 +114,7 @@ final class Compactor {
     boolean last = unreadable || offset + window.byteSize() == segment.sizeBytes;
     long limit = window.byteSize() - (last ? RecordHeader.MIN_BYTES : RecordHeader.MAX_BYTES);
     List<LiveRecord> batch = new ArrayList<>();
+    LongList chainOids = new LongArrayList();
     long position = 0;
     try (Arena arena = Arena.ofConfined()) {
       while (position <= limit) {
@@ -124,7 +127,7 @@ final class Compactor {
         int recordBytes = header.getRecordBytes();
         long address = RecordAddress.encodeAddress(segment.id, offset + position, recordBytes);
         if (store.index.getAddress(header.oid()) != address) {
-          mergeIfBase(header.oid(), address);
+          addIfBase(chainOids, header.oid(), address);
         } else {
           MemorySegment bytes =
               position + recordBytes <= window.byteSize()
@@ -140,16 +143,17 @@ final class Compactor {
         relocateBatch(batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_RECORDS)));
       }
       // A commit may have patched a record before the index moved to its copy.
-      batch.forEach(record -> mergeIfBase(record.header().oid(), record.address()));
+      batch.forEach(record -> addIfBase(chainOids, record.header().oid(), record.address()));
     }
+    merger.mergeChains(chainOids);
     // The records after an unreadable block are found by the search for an intact header.
     long nextBlockOffset = ((offset + window.byteSize()) / Disk.BLOCK_BYTES + 1) * Disk.BLOCK_BYTES;
     return unreadable ? Math.max(position, nextBlockOffset - offset) : position;
   }
 
-  private void mergeIfBase(long oid, long address) {
+  private void addIfBase(LongList chainOids, long oid, long address) {
     if (store.index.getWholeAddress(oid) == address) {
-      merger.mergeChain(oid);
+      chainOids.add(oid);
     }
   }
 

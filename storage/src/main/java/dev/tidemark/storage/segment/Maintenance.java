@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -19,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The background threads of a store: they load and scrub the index, merge chains, compact and
- * delete segments.
+ * delete segments. Each of the last three has its own thread, so that a long pass of one does not
+ * delay the others.
  */
 final class Maintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Maintenance.class);
@@ -31,6 +35,18 @@ final class Maintenance implements AutoCloseable {
   /** Bounds the heap used by index changes when the owner rarely syncs, as in a bulk load. */
   private static final long MAX_UNSAVED_UPDATES = 4_000_000;
 
+  /** A merge makes at least two dependent reads, so one thread ends 5,000 cold chains a second. */
+  private static final int MERGE_THREAD_COUNT = 8;
+
+  /** One kind of work. It returns whether it found any. */
+  private interface Step {
+    boolean runStep() throws IOException;
+  }
+
+  private final ExecutorService mergePool =
+      Executors.newFixedThreadPool(
+          MERGE_THREAD_COUNT,
+          Thread.ofPlatform().name("store-merge-worker-", 0).daemon().factory());
   private final StoreState store;
 
   private final Checkpointer checkpointer;
@@ -44,7 +60,11 @@ final class Maintenance implements AutoCloseable {
 
     this.store = store;
     this.checkpointer = checkpointer;
-    merger = new ChainMerger(store, reader, () -> stopping);
+    ParallelLoop workers =
+        store.environment.startsThreads
+            ? new ParallelLoop(mergePool, MERGE_THREAD_COUNT)
+            : ParallelLoop.SERIAL;
+    merger = new ChainMerger(store, reader, workers, () -> stopping);
     compactor = new Compactor(store, merger, () -> stopping);
     store.index.getPages().forEach(page -> store.indexFiles.requestScrub(page.number));
     if (store.environment.startsThreads) {
@@ -61,7 +81,14 @@ final class Maintenance implements AutoCloseable {
     if (!patchSegments.isEmpty()) {
       startThread("store-patch-loader", () -> preloadPatches(patchSegments));
     }
-    startThread("store-compactor", this::reclaimSpace);
+    startThread("store-compactor", () -> repeatStep(compactor::compactSegment));
+    startThread("store-merger", () -> repeatStep(this::mergeChains));
+    startThread(
+        "store-cleaner",
+        () -> {
+          tryStep(this::createMissingIndexCopies);
+          repeatStep(this::maintainFiles);
+        });
   }
 
   private void startThread(String name, Runnable task) {
@@ -98,7 +125,7 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
-  private void createMissingIndexCopies() throws IOException {
+  private boolean createMissingIndexCopies() throws IOException {
     for (Map.Entry<Long, Long> file : Map.copyOf(store.indexFiles.getSizesByFileId()).entrySet()) {
       store.checkpointLock.lock();
       try {
@@ -109,6 +136,11 @@ final class Maintenance implements AutoCloseable {
         store.checkpointLock.unlock();
       }
     }
+    return true;
+  }
+
+  void requestChainMerge(long oid) {
+    merger.requestMerge(oid);
   }
 
   /** Starts a pass over both copies of the manifest and of every index page. */
@@ -137,32 +169,47 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
-  private void reclaimSpace() {
-    try {
-      createMissingIndexCopies();
-      while (!stopping) {
-        if (!runStep()) {
-          LockSupport.parkNanos(IDLE_NANOS);
-        }
+  private void repeatStep(Step step) {
+    while (!stopping) {
+      if (!tryStep(step)) {
+        LockSupport.parkNanos(IDLE_NANOS);
       }
-    } catch (IOException | RuntimeException | Error e) {
-      logger.error("Compaction of {} failed", store.directory, e);
-      store.recordFailure(e);
     }
   }
 
-  /** Returns whether it found work. */
+  /** A failure stops the store and all of these threads. */
+  private boolean tryStep(Step step) {
+    try {
+      return step.runStep();
+    } catch (IOException | RuntimeException | Error e) {
+      stopping = true;
+      logger.error("Compaction of {} failed", store.directory, e);
+      store.recordFailure(e);
+      return false;
+    }
+  }
+
+  /** Runs one step of each thread, and returns whether any found work. */
   boolean runStep() throws IOException {
+    boolean maintained = maintainFiles();
+    boolean compacted = compactor.compactSegment();
+    return mergeChains() || maintained || compacted;
+  }
+
+  private boolean mergeChains() throws IOException {
+    boolean mergedRequests = merger.mergeRequestedChains();
+    return merger.mergeOldestChains() || mergedRequests;
+  }
+
+  private boolean maintainFiles() throws IOException {
     scrubMetadata();
     store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
     boolean deleted = checkpointer.deleteObsoleteSegment();
-    boolean compacted = compactor.compactSegment();
-    boolean merged = merger.mergeOldestChains();
     if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
       checkpointer.writeCheckpoint();
       return true;
     }
-    return deleted || compacted || merged;
+    return deleted;
   }
 
   @Override
@@ -170,5 +217,6 @@ final class Maintenance implements AutoCloseable {
     stopping = true;
     threads.forEach(LockSupport::unpark);
     threads.forEach(Threads::joinThread);
+    mergePool.close();
   }
 }

@@ -331,6 +331,11 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public void requestChainMerge(long oid) {
+    maintenance.requestChainMerge(oid);
+  }
+
+  @Override
   public void requestMetadataScrub() {
     maintenance.requestMetadataScrub();
   }

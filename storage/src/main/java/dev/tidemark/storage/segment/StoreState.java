@@ -94,6 +94,16 @@ final class StoreState implements AutoCloseable {
     return disk.getUsableBytes(directory) >= 2 * (copiedBytes + settings.minSegmentBytes());
   }
 
+  /** Waits for a running {@link #replaceEntry}, which changes the index before the segments. */
+  boolean hasLiveBytes(Segment segment) {
+    writeLock.lock();
+    try {
+      return segment.liveBytes > 0;
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   long getHistoryBytes() {
     writeLock.lock();
     try {

@@ -25,6 +25,7 @@ import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.KeyOperations.Kind;
 import dev.tidemark.tree.KeyOperations.Operation;
 import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
@@ -226,6 +227,24 @@ final class PatchChainTest {
     assertThat(listPatchFiles()).isNotEmpty();
     assertThat(writes.stream().mapToInt(write -> write.envelope().length).sum())
         .isBetween(data.length, 5 << 20);
+  }
+
+  @Test
+  void aRequestedChainOfSeveralPatchesIsMergedAtOnce() {
+    openStore(1 << 20, NEVER);
+    applyCommit(List.of(createLeaf(0), createLeaf(1)), List.of());
+    applyCommit(List.of(), List.of(createPatch(0), createPatch(1)));
+    applyCommit(List.of(), List.of(createPatch(1)));
+
+    store.requestChainMerge(0);
+    store.requestChainMerge(1);
+
+    // The estimate for a patch is that of the largest node.
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> store.estimateLoadBytes(1, 3) < NodeLimits.MAX_NODE_BYTES);
+    assertThat(store.estimateLoadBytes(0, 3)).isEqualTo(NodeLimits.MAX_NODE_BYTES);
+    assertVersionsMatch(0);
   }
 
   @Test

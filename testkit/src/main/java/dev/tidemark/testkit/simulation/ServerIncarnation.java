@@ -15,6 +15,7 @@ import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
@@ -173,6 +174,11 @@ final class ServerIncarnation implements LogListener {
   }
 
   @Override
+  public boolean prefetchEntry(long index, byte[] entry) {
+    return !process.isAlive() || core.prefetchEntry(index, entry);
+  }
+
+  @Override
   public void onLeaderChanged(long newTerm, @Nullable Member newLeader) {
     simulator.trace(
         () ->
@@ -297,7 +303,8 @@ final class ServerIncarnation implements LogListener {
                 ObjectStore.class,
                 new ObservedStore(
                     simulator, mirror == null ? stored.getStore() : mirror, cluster.getHistory())),
-            1L << simulator.random.nextInt(8, 21)),
+            1L << simulator.random.nextInt(8, 21),
+            NodeWorkers.create(process.createThreadPool(3), /* coreCount= */ 3)),
         simulator.addPreemption(ChangeLog.class, stored.getChangeLog()),
         log,
         state -> {
