@@ -34,6 +34,9 @@ final class EpollSocket implements PolledSocket {
   private static final int MIN_TRANSFER_BYTES = 4 << 10;
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
+  /** Hang-ups and errors cannot be masked, so they are reported once. */
+  private static final int NO_EVENTS = EpollPoller.EPOLLONESHOT;
+
   private final EpollPoller poller;
   private final Runnable readinessHandler;
   private final int descriptor;
@@ -42,6 +45,8 @@ final class EpollSocket implements PolledSocket {
   private final MemorySegment socketAddress;
   private @Nullable MemorySegment transferBuffer;
   private boolean closed;
+  private int registeredEventMask = NO_EVENTS;
+  private boolean interestCleared;
 
   // Confined to the thread in awaitReadable: a struct pollfd, followed by a struct timespec.
   private final Libc waitLibc = new Libc();
@@ -61,15 +66,30 @@ final class EpollSocket implements PolledSocket {
     return descriptor;
   }
 
-  void reportReadiness() {
-    readinessHandler.run();
+  /**
+   * An event clears the interest, but the kernel learns of that only after the handler. A handler
+   * that sets the same interest again therefore costs no system call.
+   */
+  void reportReadiness() throws IOException {
+    synchronized (this) {
+      interestCleared = true;
+    }
+    try {
+      readinessHandler.run();
+    } finally {
+      synchronized (this) {
+        if (interestCleared && !closed) {
+          registerEvents(NO_EVENTS);
+        }
+      }
+    }
   }
 
   synchronized void startConnect() throws IOException {
     enableOption(Libc.IPPROTO_TCP, TCP_NODELAY);
     enableOption(Libc.SOL_SOCKET, SO_KEEPALIVE);
     finishConnect();
-    poller.control(libc, argument, EpollPoller.EPOLL_CTL_ADD, descriptor, EpollPoller.EPOLLONESHOT);
+    poller.control(libc, argument, EpollPoller.EPOLL_CTL_ADD, descriptor, NO_EVENTS);
   }
 
   /** On Linux, a repeated {@code connect} reports the state of the first. */
@@ -89,11 +109,16 @@ final class EpollSocket implements PolledSocket {
   @Override
   public synchronized void setInterest(boolean readable, boolean writable) throws IOException {
     checkOpen();
-    int eventMask =
-        EpollPoller.EPOLLONESHOT
-            | (readable ? EpollPoller.EPOLLIN : 0)
-            | (writable ? EpollPoller.EPOLLOUT : 0);
-    poller.control(libc, argument, EpollPoller.EPOLL_CTL_MOD, descriptor, eventMask);
+    interestCleared = false;
+    int eventMask = (readable ? EpollPoller.EPOLLIN : 0) | (writable ? EpollPoller.EPOLLOUT : 0);
+    registerEvents(eventMask == 0 ? NO_EVENTS : eventMask);
+  }
+
+  private void registerEvents(int eventMask) throws IOException {
+    if (eventMask != registeredEventMask) {
+      poller.control(libc, argument, EpollPoller.EPOLL_CTL_MOD, descriptor, eventMask);
+      registeredEventMask = eventMask;
+    }
   }
 
   @Override
