@@ -21,6 +21,9 @@ public final class CompletionWaiter implements ForkJoinPool.ManagedBlocker {
   public interface Abandonable {
     /** Fails the future if nothing else will complete it. Its waiter calls this every second. */
     void failIfAbandoned();
+
+    /** Returns the threads that this future's owner unparks every second. */
+    ParkedThreads getParkedThreads();
   }
 
   private CompletionWaiter(CompletableFuture<?> future) {
@@ -76,12 +79,21 @@ public final class CompletionWaiter implements ForkJoinPool.ManagedBlocker {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      LockSupport.parkNanos(this, CHECK_INTERVAL_NANOS);
+      parkUntilNextCheck();
       if (!isReleasable() && future instanceof Abandonable abandonable) {
         abandonable.failIfAbandoned();
       }
     }
     return true;
+  }
+
+  /** A platform thread keeps its timeout, which is cheap and needs no heap. */
+  private void parkUntilNextCheck() {
+    if (!(Thread.currentThread().isVirtual()
+        && future instanceof Abandonable abandonable
+        && abandonable.getParkedThreads().tryPark(this))) {
+      LockSupport.parkNanos(this, CHECK_INTERVAL_NANOS);
+    }
   }
 
   @Override

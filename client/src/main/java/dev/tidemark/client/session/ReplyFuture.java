@@ -1,6 +1,7 @@
 package dev.tidemark.client.session;
 
 import dev.tidemark.base.concurrent.CompletionWaiter;
+import dev.tidemark.base.concurrent.ParkedThreads;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
@@ -64,6 +65,11 @@ public final class ReplyFuture<T> extends CompletableFuture<T>
       completeExceptionally(
           createLostResultException("An OutOfMemoryError has lost the result of the call"));
     }
+  }
+
+  @Override
+  public ParkedThreads getParkedThreads() {
+    return session.parkedCallers;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.concurrent.ParkedThreads;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.cache.ObjectCache;
@@ -43,6 +44,7 @@ public final class Session {
   public final OidPool oidPool = new OidPool();
   public final Operations operations = new Operations(this::getServingLink);
   final HeapErrors heapErrors = new HeapErrors();
+  final ParkedThreads parkedCallers = new ParkedThreads();
   public final Watermark watermark;
   public final Heartbeat heartbeat;
   public final Lease lease;
@@ -189,6 +191,7 @@ public final class Session {
   public void start() {
     scheduler.startWatchdog(
         () -> {
+          parkedCallers.unparkAll();
           drainInbox();
           return !isStopped();
         });
@@ -314,6 +317,7 @@ public final class Session {
 
   void stop(Supplier<RuntimeException> cause) {
     lease.revoke();
+    parkedCallers.close();
     oidPool.clear();
     links.stop(cause);
     operations.stopAll(cause);

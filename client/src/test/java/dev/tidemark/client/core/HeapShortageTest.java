@@ -1,5 +1,7 @@
 package dev.tidemark.client.core;
 
+import dev.tidemark.base.concurrent.CompletionWaiter;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +124,28 @@ class HeapShortageTest extends ScriptedSession {
     scheduler.pause(Duration.ofNanos(1));
     lost.failIfAbandoned();
 
+    assertThat(lost.exceptionNow()).isExactlyInstanceOf(TidemarkException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void virtualThreadThatParkedWithoutATimeoutNoticesItsLostResult(boolean closing) {
+    scheduler.runWatchdog();
+    ReplyFuture<?> lost = new ReplyFuture<>(begin().session);
+    failDuringInvalidation();
+    lost.failIfAbandoned();
+    Thread waiter = Thread.startVirtualThread(() -> CompletionWaiter.waitUninterruptibly(lost));
+    await().until(() -> waiter.getState() == Thread.State.WAITING);
+    scheduler.pause(UNAVAILABLE_TIMEOUT.plus(COMMIT_TIMEOUT));
+
+    if (closing) {
+      var _ = core.close();
+      scheduler.runDueTasks();
+    } else {
+      scheduler.runWatchdog();
+    }
+
+    await().until(() -> !waiter.isAlive());
     assertThat(lost.exceptionNow()).isExactlyInstanceOf(TidemarkException.class);
   }
 
