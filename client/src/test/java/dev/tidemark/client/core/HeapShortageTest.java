@@ -1,10 +1,10 @@
 package dev.tidemark.client.core;
 
-import dev.tidemark.base.concurrent.CompletionWaiter;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.base.concurrent.CompletionWaiter;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;

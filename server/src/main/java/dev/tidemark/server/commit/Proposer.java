@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs one term's commands into log entries and assigns TIDs in log order. While the window of
- * entries in flight is full, commands accumulate and then share an entry: that is group commit. A
- * large commit adds one part to each entry, so small ones pass it. Commits wait in the {@link
- * ProposalQueue}, and barriers and other commands pass them all. The commit scheduler owns it.
+ * entries in flight is full, or the {@link EntryPacer} says so, commits accumulate and then share
+ * an entry. A large commit adds one part to each entry, so small ones pass it. Commits wait in the
+ * {@link ProposalQueue}, and barriers and other commands pass them all. The commit scheduler owns
+ * it.
  */
 final class Proposer {
   /** Enough that a commit reaches the followers during a slow write, and joins their next one. */
@@ -96,6 +97,7 @@ final class Proposer {
   private final TidResidue residue;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final ProposalQueue<QueuedCommit> commits;
+  private final EntryPacer pacer;
   private final Queue<SentEntry> entriesInFlight = new ArrayDeque<>();
 
   /** The writes of the large commits whose first part is not applied yet, in log order. */
@@ -107,6 +109,7 @@ final class Proposer {
   private long lastAssignedTid;
   private boolean flushScheduled;
   private boolean pollScheduled;
+  private boolean pacedFlushScheduled;
 
   /** The time of the entry that is being built. */
   private CommitTime entryTime = CommitTime.UNKNOWN;
@@ -117,6 +120,7 @@ final class Proposer {
     this.clock = context.clock();
     this.scheduler = context.scheduler();
     this.maxInlineBytes = context.settings().maxInlineCommitBytes();
+    this.pacer = new EntryPacer(maxInlineBytes, scheduler.getNanos());
     this.commits =
         new ProposalQueue<>(
             term,
@@ -153,7 +157,9 @@ final class Proposer {
       CommitRecord record,
       CommitCompletion completion) {
     List<Mutation> writes = Write.viewMutations(votedWrites);
-    boolean isStaged = EntryCodec.getSize(writes) + EntryCodec.getSize(record) > maxInlineBytes;
+    long sizeBytes = (long) EntryCodec.getSize(writes) + EntryCodec.getSize(record);
+    boolean isStaged = sizeBytes > maxInlineBytes;
+    pacer.recordQueuedCommit(flow, sizeBytes, scheduler.getNanos());
     commits.addCommit(
         flow,
         new QueuedCommit(commitId, writes, record, work, isStaged, completion),
@@ -255,10 +261,27 @@ final class Proposer {
   private void flush() {
     while (isWindowOpen() && (!queue.isEmpty() || hasWaitingCommit())) {
       long nowNanos = scheduler.getNanos();
+      long delayNanos = queue.isEmpty() && staged == null ? pacer.getDelayNanos(nowNanos) : 0;
+      if (delayNanos > 0) {
+        schedulePacedFlush(delayNanos);
+        return;
+      }
       if (!appendEntry(nowNanos)) {
         schedulePoll(nowNanos);
         return;
       }
+    }
+  }
+
+  private void schedulePacedFlush(long delayNanos) {
+    if (!pacedFlushScheduled) {
+      pacedFlushScheduled = true;
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            pacedFlushScheduled = false;
+            flush();
+          });
     }
   }
 
@@ -295,6 +318,7 @@ final class Proposer {
     commits.recordEntry(nextSequence, nowNanos);
     byte[] entry = EntryCodec.encode(new Entry(term, nextSequence++, commands));
     entriesInFlight.add(new SentEntry(entry.length, completions));
+    pacer.recordEntry(commits.isEmpty(), nowNanos);
     bytesInFlight += entry.length;
     log.append(term, entry);
     return true;
