@@ -21,17 +21,22 @@ import java.util.function.UnaryOperator;
 public final class Publisher {
   private static final int LIST_SIZE = 10;
 
+  // Publications change these indexes more often than one application server reads them, so each
+  // query goes to a server.
   private static final Index<Article, String, String> BY_SLUG =
       Index.declareUnique("bySlug", Article.class, String.class, Article::slug)
-          .including(String.class, Article::section);
+          .including(String.class, Article::section)
+          .cached(false);
 
   private static final Index<Article, String, String> BY_SECTION =
       Index.declareNonUnique("bySection", Article.class, String.class, Article::section)
           .orderedBy(Instant.class, Article::publishedAt)
-          .including(String.class, Article::title);
+          .including(String.class, Article::title)
+          .cached(false);
 
   private static final Index<Article, Instant, Void> BY_DATE =
-      Index.declareNonUnique("byDate", Article.class, Instant.class, Article::publishedAt);
+      Index.declareNonUnique("byDate", Article.class, Instant.class, Article::publishedAt)
+          .cached(false);
 
   private static final Index<Article, String, Void> BY_WORD =
       Index.declareMultiValued(

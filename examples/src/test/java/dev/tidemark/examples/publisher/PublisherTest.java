@@ -80,20 +80,18 @@ class PublisherTest {
   }
 
   @Test
-  void coldRenderTakesOneRoundTripAndWarmOneNone() {
+  void renderEditAndSearchTakeOneReadRequestEach() {
     IntStream.range(0, 300).forEach(this::publishArticle);
     try (TidemarkClient reader = server.createClientBuilder().connect()) {
       reader.beginLatest().close();
       Publisher site = Publisher.open(reader);
       Runnable render = () -> site.getDatabase().read(snapshot -> site.render(snapshot, "a200"));
       assertThat(countReadRequests(reader, render)).isEqualTo(1);
-      render.run(); // A joined range is cached at its second read.
-      assertThat(countReadRequests(reader, render)).isZero();
       assertThat(
               countReadRequests(
                   reader,
                   () -> site.getDatabase().run(tx -> site.edit(tx, "a200", _ -> "new words"))))
-          .isZero();
+          .isEqualTo(1);
       assertThat(
               countReadRequests(
                   reader,
