@@ -37,6 +37,7 @@ final class MemberEntries {
   private static final int MAX_INCLUDED_BYTES = 480;
 
   private static final int MAX_EXPECTED_COUNT = 1 << 14;
+  private static final int EXPECTED_CHANGE_COUNT = 8;
   private static final int ESTIMATED_KEY_BYTES = 8;
 
   private final Kind kind;
@@ -86,6 +87,48 @@ final class MemberEntries {
       throw new SchemaException(
           describeFailure(index, oid, "a field has another type than in " + definition), e);
     }
+  }
+
+  /** The entries that differ between two versions of a member. */
+  record Change(MemberEntries previous, MemberEntries current) {}
+
+  /**
+   * Returns the entries that an edit removes and adds in an index of words, without splitting the
+   * whole texts. Returns null for any other change, and if {@link #computeEntries} may throw.
+   */
+  static @Nullable Change findTextChange(
+      IndexDefinition definition, long oid, KeyEvaluator before, KeyEvaluator after) {
+    KeyExpression expression = definition.key().expression();
+    if (definition.kind() != Kind.MULTI_VALUED || expression.operator() != KeyOperator.WORDS) {
+      return null;
+    }
+    MemberEntries previous = new MemberEntries(definition.kind(), EXPECTED_CHANGE_COUNT);
+    MemberEntries current = new MemberEntries(definition.kind(), EXPECTED_CHANGE_COUNT);
+    TextDifference difference;
+    try {
+      previous.addProjections(definition, oid, before);
+      current.addProjections(definition, oid, after);
+      difference =
+          Arrays.equals(previous.suffix, current.suffix)
+                  && Arrays.equals(previous.includedValue, current.includedValue)
+                  && current.suffix.length + Words.MAX_KEY_BYTES <= Index.MAX_KEY_BYTES
+                  && before.evaluateExpression(expression) instanceof Words previousWords
+                  && after.evaluateExpression(expression) instanceof Words currentWords
+              ? previousWords.computeDifference(currentWords)
+              : null;
+    } catch (IllegalArgumentException
+        | IndexOutOfBoundsException
+        | AbsentFieldException
+        | ClassCastException
+        | DateTimeException _) {
+      return null;
+    }
+    if (difference == null) {
+      return null;
+    }
+    previous.addKeys(definition, difference.removedKeys());
+    current.addKeys(definition, difference.addedKeys());
+    return new Change(previous, current);
   }
 
   /** Returns the encoded value of {@code included} for {@code member}, or no bytes for null. */
@@ -158,22 +201,26 @@ final class MemberEntries {
         keys instanceof Words words ? words.estimateCount() : ((Collection<?>) keys).size();
     MemberEntries entries =
         new MemberEntries(definition.kind(), Math.min(expectedCount, MAX_EXPECTED_COUNT));
-    CRC32C crc = new CRC32C();
-    if (keys instanceof Words words) {
-      words.writeKeys(entries.keys, () -> entries.addWrittenKey(crc));
-    } else {
-      KeyLayout layout = definition.key().getKeyLayout();
-      for (Object key : keys) {
-        if (key != null) {
-          layout.writeValue(entries.keys, key);
-          entries.addWrittenKey(crc);
-        }
-      }
-    }
+    entries.addKeys(definition, keys);
     if (entries.getCount() > 0) {
       entries.addProjections(definition, oid, member);
     }
     return entries;
+  }
+
+  private void addKeys(IndexDefinition definition, Iterable<? extends @Nullable Object> values) {
+    CRC32C crc = new CRC32C();
+    if (values instanceof Words words) {
+      words.writeKeys(keys, () -> addWrittenKey(crc));
+      return;
+    }
+    KeyLayout layout = definition.key().getKeyLayout();
+    for (Object key : values) {
+      if (key != null) {
+        layout.writeValue(keys, key);
+        addWrittenKey(crc);
+      }
+    }
   }
 
   private static String describeFailure(StoredIndex index, long oid, @Nullable String reason) {

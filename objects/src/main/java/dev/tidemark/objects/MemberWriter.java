@@ -138,6 +138,14 @@ final class MemberWriter implements ObjectWriter {
       StoredIndex index,
       @Nullable KeyEvaluator before,
       @Nullable KeyEvaluator after) {
+    MemberEntries.Change edit =
+        before == null || after == null
+            ? null
+            : MemberEntries.findTextChange(index.getDefinition(), oid, before, after);
+    if (edit != null) {
+      changes.addChange(index, edit.previous(), edit.current(), isDamaged);
+      return;
+    }
     MemberEntries current = MemberEntries.computeEntries(index, oid, after);
     MemberEntries replaced;
     try {

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import com.ibm.icu.util.VersionInfo;
 import dev.tidemark.objects.codec.KeyWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,7 +11,9 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The words of a text, as the keys of a {@linkplain Index#declareMultiValued multi-valued index}. A
@@ -31,6 +34,10 @@ public final class Words implements Iterable<String> {
   public static final int MAX_PREFIX_CHARS = 64;
 
   private static final int HASH_BYTES = 16;
+
+  /** The encoded size of the longest key: three bytes for each character, the hash, two marks. */
+  static final int MAX_KEY_BYTES = 3 * (MAX_PREFIX_CHARS + 1) + 2 * HASH_BYTES + 2;
+
   private static final int ESTIMATED_WORD_CHARS = 6;
   private static final int ASCII_END = 0x80;
 
@@ -69,6 +76,44 @@ public final class Words implements Iterable<String> {
       offset = splitRun(offset, keys::add);
     }
     return keys.iterator();
+  }
+
+  static boolean isAsciiSeparator(char unit) {
+    return unit < ASCII_END && ASCII_KEYS[unit] == 0;
+  }
+
+  /** See {@link TextDifference#compute}. */
+  @Nullable TextDifference computeDifference(Words current) {
+    return TextDifference.compute(text, current.text);
+  }
+
+  /**
+   * Removes from {@code keys} those of the words within {@code bounds}, which has the start and the
+   * end of parts that divide no word. A short ASCII word needs no string unless its hash matches.
+   */
+  void removeOccurringKeys(Set<String> keys, IntList bounds) {
+    long[] hashBits = new long[Long.SIZE];
+    for (String key : keys) {
+      hashBits[(key.hashCode() >>> 6) % Long.SIZE] |= 1L << key.hashCode();
+    }
+    Consumer<String> keyRemover = keys::remove;
+    for (int index = 0; index < bounds.size(); index += 2) {
+      int partEnd = bounds.getInt(index + 1);
+      for (int start = bounds.getInt(index); start < partEnd && !keys.isEmpty(); ) {
+        int hash = 0;
+        int end = start;
+        char unit = 0;
+        while (end < partEnd && (unit = text.charAt(end)) < ASCII_END && ASCII_KEYS[unit] != 0) {
+          hash = 31 * hash + ASCII_KEYS[unit]; // As in String.hashCode.
+          end++;
+        }
+        boolean mayMatch =
+            unit >= ASCII_END
+                || end - start > MAX_PREFIX_CHARS
+                || (hashBits[(hash >>> 6) % Long.SIZE] & (1L << hash)) != 0;
+        start = mayMatch ? splitRun(start, keyRemover) : end + 1;
+      }
+    }
   }
 
   int estimateCount() {
