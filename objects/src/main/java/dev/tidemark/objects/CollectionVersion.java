@@ -30,6 +30,8 @@ final class CollectionVersion {
   /** The indexes that writers maintain. */
   final List<StoredIndex> indexes;
 
+  private final long generation;
+  private final long startTid;
   private final Map<String, Set<String>> fieldNamesByIndex = new HashMap<>();
   private final Set<String> fieldNames = new HashSet<>();
   private final Set<String> outdatedNames = new HashSet<>();
@@ -37,10 +39,12 @@ final class CollectionVersion {
   /** For each name, the last declaration that has matched its stored definition. */
   private final Map<String, Index<?, ?, ?>> matchedDeclarations = new ConcurrentHashMap<>();
 
-  private CollectionVersion(long oid, StoredCollection stored, boolean isProtected) {
-    this.oid = oid;
+  private CollectionVersion(long generation, ObjectVersion object, StoredCollection stored) {
+    this.oid = object.oid();
+    this.generation = generation;
+    this.startTid = object.startTid();
     this.stored = stored;
-    this.isProtected = isProtected;
+    this.isProtected = object.kind().isProtected();
     indexes = stored.listIndexes();
     for (StoredIndex index : indexes) {
       Set<String> names =
@@ -54,16 +58,20 @@ final class CollectionVersion {
   }
 
   /** Returns null if the object {@code oid} is absent, or is no collection. */
-  @SuppressWarnings("ReferenceEquality") // The cache of decoded objects has one for each version.
   static @Nullable CollectionVersion findVersion(ObjectSnapshot snapshot, long oid) {
+    CollectionVersion version = snapshot.database.collectionVersions.get(oid);
+    if (version != null
+        && version.generation == snapshot.generation
+        && version.startTid == snapshot.findCachedStartTid(oid)) {
+      return version;
+    }
     Decoded decoded = snapshot.findDecoded(oid);
     if (decoded == null || !(decoded.value() instanceof StoredCollection stored)) {
       return null;
     }
-    CollectionVersion version = snapshot.database.collectionVersions.get(oid);
-    if (version == null || version.stored != stored) {
-      boolean isProtected = snapshot.unwrap().loadVersion(oid).kind().isProtected();
-      version = new CollectionVersion(oid, stored, isProtected);
+    version =
+        new CollectionVersion(snapshot.generation, snapshot.unwrap().loadVersion(oid), stored);
+    if (version.startTid != ObjectVersion.UNCOMMITTED) {
       snapshot.database.collectionVersions.put(oid, version);
     }
     return version;

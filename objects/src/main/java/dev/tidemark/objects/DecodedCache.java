@@ -13,20 +13,49 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It needs no invalidation: a transaction asks the client which {@code startTid} its snapshot
  * sees, and uses an entry only for exactly that version. Only an object's latest decoded version is
- * kept, so a frequently changed object does not displace others.
+ * kept, so a frequently changed object does not displace others. A small version enters when it is
+ * decoded again: most are read once, and keeping those costs more than decoding the others twice.
  */
 final class DecodedCache implements NodeCache {
   // Heap use is estimated as the encoded size plus these overheads.
   private static final int ENTRY_OVERHEAD_BYTES = 400;
   private static final int VALUE_OVERHEAD_BYTES = 64;
 
+  /** Beside the decoding of a larger version, its insertion costs nothing. */
+  static final int MAX_FILTERED_BYTES = 32 << 10;
+
   record Entry(
-      long generation, long startTid, Decoded decoded, long[] referencedOids, int weightBytes) {}
+      long generation,
+      long oid,
+      long startTid,
+      Decoded decoded,
+      long[] referencedOids,
+      int weightBytes) {
+    static Entry create(
+        long generation,
+        long oid,
+        long startTid,
+        Decoded decoded,
+        long[] referencedOids,
+        int encodedBytes) {
+      long weightBytes =
+          ENTRY_OVERHEAD_BYTES + encodedBytes + (long) VALUE_OVERHEAD_BYTES * decoded.valueCount();
+      return new Entry(
+          generation,
+          oid,
+          startTid,
+          decoded,
+          referencedOids,
+          Math.clamp(weightBytes, 0, Integer.MAX_VALUE));
+    }
+  }
 
   private final Cache<Long, Entry> entries;
+  private final RepeatFilter repeats;
   private volatile long latestGeneration = Long.MIN_VALUE;
 
   DecodedCache(long capacityBytes) {
+    repeats = new RepeatFilter(capacityBytes / ENTRY_OVERHEAD_BYTES);
     entries =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)
@@ -41,32 +70,27 @@ final class DecodedCache implements NodeCache {
     return entry == null || entry.decoded().value() instanceof TreeNode ? null : entry;
   }
 
-  void put(
-      long generation,
-      long oid,
-      long startTid,
-      Decoded decoded,
-      long[] referencedOids,
-      int encodedBytes) {
-    if (generation != latestGeneration) {
+  /** Adds {@code entry} if it is large, or if its version was offered recently. */
+  void offerEntry(Entry entry) {
+    if (entry.weightBytes() > MAX_FILTERED_BYTES
+        || repeats.testAndAdd(entry.oid(), entry.startTid())) {
+      putEntry(entry);
+    }
+  }
+
+  private void putEntry(Entry entry) {
+    if (entry.generation() != latestGeneration) {
       // Only frees memory. The generation in each entry keeps a racing put harmless.
-      latestGeneration = generation;
+      latestGeneration = entry.generation();
       entries.invalidateAll();
     }
-    long weightBytes =
-        ENTRY_OVERHEAD_BYTES + encodedBytes + (long) VALUE_OVERHEAD_BYTES * decoded.valueCount();
     entries
         .asMap()
         .merge(
-            oid,
-            new Entry(
-                generation,
-                startTid,
-                decoded,
-                referencedOids,
-                Math.clamp(weightBytes, 0, Integer.MAX_VALUE)),
+            entry.oid(),
+            entry,
             (present, added) ->
-                present.generation() == generation && present.startTid() > startTid
+                present.generation() == added.generation() && present.startTid() > added.startTid()
                     ? present
                     : added);
   }
@@ -80,24 +104,26 @@ final class DecodedCache implements NodeCache {
   @Override
   public void putNode(long generation, long oid, long startTid, TreeNode node) {
     int sizeBytes = node.getSizeBytes() + Integer.BYTES * node.getEntryCount();
-    put(
-        generation,
-        oid,
-        startTid,
-        new Decoded(node, List.of(), true, 0),
-        AddedReferences.NONE,
-        sizeBytes);
+    offerEntry(
+        Entry.create(
+            generation,
+            oid,
+            startTid,
+            new Decoded(node, List.of(), true, 0),
+            AddedReferences.NONE,
+            sizeBytes));
   }
 
   /** Records that {@code oid} is the root of a map at {@code tid}, and so at every later TID. */
   void recordMap(long generation, long oid, long tid) {
-    put(
-        generation,
-        ~oid,
-        tid,
-        new Decoded(TreeNode.EMPTY, List.of(), true, 0),
-        AddedReferences.NONE,
-        0);
+    putEntry(
+        Entry.create(
+            generation,
+            ~oid,
+            tid,
+            new Decoded(TreeNode.EMPTY, List.of(), true, 0),
+            AddedReferences.NONE,
+            0));
   }
 
   boolean isKnownMap(long generation, long oid, long tid) {

@@ -8,6 +8,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Limits;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -38,9 +39,16 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   static final Ref<Roots> ROOTS = new Ref<>(TidemarkClient.ROOT_OID);
 
+  private static final int RECENT_ENTRY_COUNT = 16;
+
   final ObjectDatabase database;
   private final ReadTransaction transaction;
-  private final long generation;
+  final long generation;
+
+  /** What this transaction decoded last, which the shared cache may not have admitted. */
+  private final DecodedCache.@Nullable Entry[] recentEntries =
+      new DecodedCache.Entry[RECENT_ENTRY_COUNT];
+
   private int readCount;
 
   /** The maps in use, by their root's OID. */
@@ -248,13 +256,19 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
   }
 
+  /** Like {@link ReadTransaction#findCachedStartTid}, and counts as a read. */
+  long findCachedStartTid(long oid) {
+    try (var _ = enterCall()) {
+      readCount++;
+      return transaction.findCachedStartTid(oid);
+    }
+  }
+
   /** Returns the object if that needs neither a load nor decoding. */
   @Nullable Decoded findCached(long oid) {
     try (var _ = enterCall()) {
-      readCount++;
-      long startTid = transaction.findCachedStartTid(oid);
-      DecodedCache.Entry entry =
-          startTid > 0 ? database.decodedCache.find(generation, oid, startTid) : null;
+      long startTid = findCachedStartTid(oid);
+      DecodedCache.Entry entry = startTid > 0 ? findEntry(oid, startTid) : null;
       if (entry == null) {
         return null;
       }
@@ -286,6 +300,17 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
   }
 
+  private DecodedCache.@Nullable Entry findEntry(long oid, long startTid) {
+    DecodedCache.Entry recent = recentEntries[getRecentIndex(oid)];
+    return recent != null && recent.oid() == oid && recent.startTid() == startTid
+        ? recent
+        : database.decodedCache.find(generation, oid, startTid);
+  }
+
+  private static int getRecentIndex(long oid) {
+    return (int) HashCommon.mix(oid) & (RECENT_ENTRY_COUNT - 1);
+  }
+
   private @Nullable Decoded decodeVersion(ObjectVersion version) {
     byte[] data = version.data();
     if (data == null) {
@@ -293,13 +318,18 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     }
     Decoded decoded = recordRead(database.codec.decodeObject(version.oid(), data));
     if (decoded.immutable() && version.startTid() != ObjectVersion.UNCOMMITTED) {
-      database.decodedCache.put(
-          generation,
-          version.oid(),
-          version.startTid(),
-          decoded,
-          version.referencedOids(),
-          data.length);
+      DecodedCache.Entry entry =
+          DecodedCache.Entry.create(
+              generation,
+              version.oid(),
+              version.startTid(),
+              decoded,
+              version.referencedOids(),
+              data.length);
+      database.decodedCache.offerEntry(entry);
+      if (entry.weightBytes() <= DecodedCache.MAX_FILTERED_BYTES) {
+        recentEntries[getRecentIndex(version.oid())] = entry;
+      }
     }
     return decoded;
   }

@@ -89,7 +89,14 @@ class ObjectDatabaseTest {
   @Test
   void decodedObjectsAreSharedPerVersion() {
     Ref<Person> ann = createPerson("Ann");
+    Person unshared =
+        database.read(
+            snapshot -> {
+              assertThat(snapshot.get(ann)).isSameAs(snapshot.get(ann));
+              return snapshot.get(ann);
+            });
     Person first = getPerson(ann);
+    assertThat(first).isNotSameAs(unshared);
     assertThat(getPerson(ann)).isSameAs(first);
     try (ObjectTransaction earlier = database.begin()) {
       database.run(tx -> tx.update(ann, _ -> new Person("Anne", List.of())));
@@ -105,10 +112,10 @@ class ObjectDatabaseTest {
   void decodedCacheSeparatesGenerations() {
     DecodedCache cache = new DecodedCache(1 << 20);
     Decoded decoded = new Decoded("before the restore", List.of(), true, 0);
-    cache.put(1, 7, 100, decoded, new long[0], 10);
+    cache.offerEntry(DecodedCache.Entry.create(1, 7, 100, decoded, new long[0], 1 << 16));
     assertThat(cache.find(1, 7, 100).decoded()).isSameAs(decoded);
     assertThat(cache.find(2, 7, 100)).isNull();
-    cache.put(2, 8, 100, decoded, new long[0], 10);
+    cache.offerEntry(DecodedCache.Entry.create(2, 8, 100, decoded, new long[0], 1 << 16));
     assertThat(cache.find(1, 7, 100)).isNull();
   }
 
