@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call to another store. A decorator overrides the calls that it changes. */
@@ -58,6 +59,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public long[] listOids(long firstOid, long endOid, int maxCount) {
     return store.listOids(firstOid, endOid, maxCount);
+  }
+
+  @Override
+  public long visitIndexPage(long firstOid, IndexVisitor visitor) {
+    return store.visitIndexPage(firstOid, visitor);
+  }
+
+  @Override
+  public long[] visitCurrentVersions(long[] oids, Consumer<Version> visitor) {
+    return store.visitCurrentVersions(oids, visitor);
   }
 
   @Override

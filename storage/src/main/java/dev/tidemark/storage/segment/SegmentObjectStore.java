@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.IndexVisitor;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.VersionPart;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -298,6 +300,16 @@ public final class SegmentObjectStore implements ObjectStore {
     } finally {
       store.writeLock.unlock();
     }
+  }
+
+  @Override
+  public long visitIndexPage(long firstOid, IndexVisitor visitor) {
+    return store.index.visitPage(firstOid, visitor);
+  }
+
+  @Override
+  public long[] visitCurrentVersions(long[] oids, Consumer<Version> visitor) {
+    return BulkReader.visitVersions(store, oids, visitor);
   }
 
   @Override
