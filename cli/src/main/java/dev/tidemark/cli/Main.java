@@ -7,6 +7,7 @@ import dev.tidemark.benchmark.torture.TortureCommand;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.operations.GcCommand;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.ChangesCommand;
@@ -49,6 +50,8 @@ public final class Main {
           HistoryCommand.class,
           VerifyCommand.class,
           IndexCommand.class,
+          UsageCommand.class,
+          GcCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

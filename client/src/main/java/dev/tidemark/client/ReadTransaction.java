@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.ObjectDescription;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,12 @@ public interface ReadTransaction extends AutoCloseable {
 
   /** Returns the number of bytes of a blob, without loading a chunk. */
   long getBlobSize(long oid);
+
+  /**
+   * Returns the TID, kind and size of each object at the snapshot, without its bytes. It asks a
+   * server, ignores this transaction's writes, and counts as no read.
+   */
+  List<ObjectDescription> describeObjects(long... oids);
 
   /** Returns whether the object exists. It counts as a read. */
   boolean exists(long oid);

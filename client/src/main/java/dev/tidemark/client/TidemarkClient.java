@@ -2,12 +2,15 @@ package dev.tidemark.client;
 
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.OidGaps;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +129,17 @@ public interface TidemarkClient extends AutoCloseable {
       throw e;
     }
   }
+
+  /**
+   * Deletes the objects that neither the root nor an upload reaches, beside other commits, and
+   * returns once they are gone. It continues after a failover, and passes its state to {@code
+   * progress} several times a second. If the call ends early, the next one with equal options
+   * resumes the run.
+   *
+   * @throws RefusedException if the root is absent, or a reached object does not state its
+   *     references; nothing was deleted
+   */
+  GarbageReport collectGarbage(GarbageOptions options, Consumer<GarbageReport> progress);
 
   /** Returns the watermark: the TID up to which this client has applied every invalidation. */
   long getLastTid();

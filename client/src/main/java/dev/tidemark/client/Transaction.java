@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import java.util.function.Consumer;
@@ -64,6 +65,19 @@ public interface Transaction extends ReadTransaction {
    * fails with a {@link RefusedException}, unless it is an {@linkplain #markAsUndo undo}.
    */
   Transaction delete(long oid);
+
+  /**
+   * Corrects the reference list of the version {@code readTid}, whose meaning {@code data} must
+   * keep. Garbage collection then uses the new list for that version too, and does not count the
+   * write as a use of the object. It sets the label and allows dangling references, so the
+   * transaction should do nothing else.
+   */
+  default Transaction replaceReferences(
+      long oid, long readTid, byte[] data, References references) {
+    return storeIfCurrent(oid, readTid, data, references)
+        .setLabel(GarbageOptions.REFERENCES_LABEL)
+        .allowDanglingReferences();
+  }
 
   /** Deletes an object under the condition of {@link #storeIfCurrent}. */
   Transaction deleteIfCurrent(long oid, long readTid);

@@ -2,6 +2,9 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectDescription;
+import dev.tidemark.protocol.ObjectKind;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,6 +32,32 @@ final class BatchLoader<T> {
   /** Returns how many OIDs the next batch should have, from the sizes of the last. */
   int getBatchSize() {
     return batchSize;
+  }
+
+  /** Lists the first objects in the range that are no chunks, and nothing only if it has none. */
+  static long[] listObjects(ObjectSnapshot snapshot, long firstOid, long endOid) {
+    while (true) {
+      long[] oids =
+          snapshot
+              .database
+              .getClient()
+              .listOids(snapshot.getSnapshotTid(), firstOid, endOid)
+              .limit(Limits.MAX_REQUEST_OIDS)
+              .toArray();
+      long[] objectOids = omitChunks(snapshot.unwrap(), oids);
+      if (objectOids.length > 0 || oids.length == 0) {
+        return objectOids;
+      }
+      firstOid = oids[oids.length - 1] + 1;
+    }
+  }
+
+  /** Returns {@code oids} without the chunks of blobs, which no reader of objects should load. */
+  static long[] omitChunks(ReadTransaction transaction, long[] oids) {
+    return transaction.describeObjects(oids).stream()
+        .filter(object -> object.kind() != ObjectKind.BLOB_CHUNK)
+        .mapToLong(ObjectDescription::oid)
+        .toArray();
   }
 
   /** Loads the first of {@code oids}, and the next ones as far as their sizes allow. */

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -128,5 +129,7 @@ public final class ChangeFeed<T> implements AutoCloseable {
       }
     }
     changes = iterator;
+    pendingOids.retainAll(
+        LongOpenHashSet.of(BatchLoader.omitChunks(snapshot.unwrap(), pendingOids.toLongArray())));
   }
 }

@@ -7,6 +7,8 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,9 +53,13 @@ final class FeedRemovals<T> {
     }
     try (ReadTransaction past = client.beginAt(removalTid - 1)) {
       past.setCacheAdmission(false);
-      for (int start = 0; start < oids.length; ) {
+      long[] objectOids = BatchLoader.omitChunks(past, oids);
+      LongSet keptOids = LongOpenHashSet.of(objectOids);
+      Arrays.stream(oids).filter(oid -> !keptOids.contains(oid)).forEach(previousValues::remove);
+      for (int start = 0; start < objectOids.length; ) {
         List<ObjectVersion> versions =
-            past.loadVersionPrefix(MAX_BATCH_BYTES, Arrays.copyOfRange(oids, start, oids.length));
+            past.loadVersionPrefix(
+                MAX_BATCH_BYTES, Arrays.copyOfRange(objectOids, start, objectOids.length));
         versions.forEach(previous -> addPreviousValue(previous, previousValues));
         start += versions.size();
       }

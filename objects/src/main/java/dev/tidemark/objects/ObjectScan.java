@@ -3,7 +3,6 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,12 +82,7 @@ public final class ObjectScan<T> implements AutoCloseable {
   private long[] listNextOids() {
     if (listedIndex == listedOids.length) {
       listedOids =
-          snapshot
-              .database
-              .getClient()
-              .listOids(position.snapshotTid(), position.nextOid(), position.endOidExclusive())
-              .limit(Limits.MAX_REQUEST_OIDS)
-              .toArray();
+          BatchLoader.listObjects(snapshot, position.nextOid(), position.endOidExclusive());
       listedIndex = 0;
     }
     return Arrays.copyOfRange(

@@ -4,7 +4,6 @@ import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -73,12 +72,7 @@ final class TypeMigration {
   /** Migrates the first objects of the range with one snapshot, and returns the next OID. */
   private long migrateObjects(long firstOid, long endOidExclusive) {
     try (ObjectSnapshot snapshot = database.beginLatest()) {
-      long[] oids =
-          database
-              .getClient()
-              .listOids(snapshot.getSnapshotTid(), firstOid, endOidExclusive)
-              .limit(Limits.MAX_REQUEST_OIDS)
-              .toArray();
+      long[] oids = BatchLoader.listObjects(snapshot, firstOid, endOidExclusive);
       snapshot.unwrap().setCacheAdmission(false);
       for (int index = 0; index < oids.length; ) {
         index +=

@@ -243,6 +243,15 @@ public sealed interface Message {
   /** Answers {@link ListOids} for the OIDs below {@code endOid}, in ascending order. */
   record OidList(long[] oids, long endOid) implements Message {}
 
+  /** Asks for the versions at {@code snapshotTid} without their bytes. */
+  record DescribeObjects(long snapshotTid, long[] oids) implements Message {
+    /** The reply to that many fits one frame. */
+    public static final int MAX_OIDS = 2048;
+  }
+
+  /** Answers {@link DescribeObjects}, in its order. */
+  record ObjectDescriptions(List<ObjectDescription> objects) implements Message {}
+
   /** Asks for the lowest TID from {@code minimumTid} on that this history contains. */
   record FindTid(long minimumTid) implements Message {}
 
@@ -543,6 +552,14 @@ public sealed interface Message {
   record BarrierProposed(long clusterMicros) implements PrimaryReply {}
 
   record Done(long requiredTid) implements PrimaryReply {}
+
+  /**
+   * Starts a garbage collection, or asks for its progress. The client repeats it with the same
+   * random {@code runId} until the {@link GarbageStatus} reports the end.
+   */
+  record CollectGarbage(long runId, GarbageOptions options) implements PrimaryRequest {}
+
+  record GarbageStatus(GarbageReport report, long requiredTid) implements PrimaryReply {}
 
   // Administration and store copy, on control connections.
 

@@ -21,6 +21,8 @@ import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.OidList;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -122,6 +125,12 @@ public final class BlockingClient implements TidemarkClient {
   @Override
   public BlobUpload startBlobUpload() {
     return new BlockingBlobUpload(core, options.retryTimeout());
+  }
+
+  @Override
+  public GarbageReport collectGarbage(
+      GarbageOptions garbageOptions, Consumer<GarbageReport> progress) {
+    return GarbageCollection.collectGarbage(core, garbageOptions, progress);
   }
 
   @Override

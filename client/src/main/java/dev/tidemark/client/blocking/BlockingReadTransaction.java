@@ -16,6 +16,8 @@ import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.DescribeObjects;
+import dev.tidemark.protocol.ObjectDescription;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.tree.MapRead;
@@ -24,6 +26,7 @@ import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -163,6 +166,21 @@ class BlockingReadTransaction implements ReadTransaction {
   public long getBlobSize(long oid) {
     return BlobInputStream.decodeManifest(loadVersions(oid).getFirst(), getSnapshotTid())
         .sizeBytes();
+  }
+
+  @Override
+  public List<ObjectDescription> describeObjects(long... oids) {
+    try (var _ = enterCall()) {
+      awaitLease();
+      List<ObjectDescription> objects = new ArrayList<>(oids.length);
+      for (int index = 0; index < oids.length; index += DescribeObjects.MAX_OIDS) {
+        long[] batch =
+            Arrays.copyOfRange(
+                oids, index, Math.min(oids.length, index + DescribeObjects.MAX_OIDS));
+        objects.addAll(await(core.describeObjects(snapshot.getPoint(), batch)).objects());
+      }
+      return objects;
+    }
   }
 
   @Override

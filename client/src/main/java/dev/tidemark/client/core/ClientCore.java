@@ -18,16 +18,22 @@ import dev.tidemark.client.session.SessionOptions;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Changes;
+import dev.tidemark.protocol.Message.CollectGarbage;
 import dev.tidemark.protocol.Message.CommitList;
+import dev.tidemark.protocol.Message.DescribeObjects;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FoundCommit;
+import dev.tidemark.protocol.Message.GarbageStatus;
 import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.ListOids;
+import dev.tidemark.protocol.Message.ObjectDescriptions;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.OidList;
 import dev.tidemark.protocol.Message.ReadChanges;
@@ -180,6 +186,22 @@ public final class ClientCore {
   public CompletableFuture<OidList> listOids(SnapshotPoint point, long firstOid, long endOid) {
     ListOids request = new ListOids(point.tid(), firstOid, endOid);
     return session.submit(new Call<>(session, request, OidList.class, point.generation()));
+  }
+
+  /** Describes up to {@link DescribeObjects#MAX_OIDS} objects at {@code point}. */
+  public CompletableFuture<ObjectDescriptions> describeObjects(SnapshotPoint point, long[] oids) {
+    DescribeObjects request = new DescribeObjects(point.tid(), oids);
+    return session.submit(
+        new Call<>(session, request, ObjectDescriptions.class, point.generation()));
+  }
+
+  /** Starts the garbage collection {@code runId}, or returns its progress. */
+  public CompletableFuture<GarbageReport> collectGarbage(
+      Generation generation, long runId, GarbageOptions options) {
+    CollectGarbage request = new CollectGarbage(runId, options);
+    return session
+        .submit(new Call<>(session, request, GarbageStatus.class, generation))
+        .thenApply(GarbageStatus::report);
   }
 
   /** Runs {@code task} on the scheduler, between two batches of invalidations. */

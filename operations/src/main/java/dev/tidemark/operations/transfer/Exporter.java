@@ -9,6 +9,7 @@ import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.admin.CommitListing.Page;
@@ -67,6 +68,11 @@ final class Exporter {
       if (pin.loadVersion(ImportMarker.OID).exists()) {
         throw new CommandException(
             ExitCode.UNAVAILABLE, "An import into the database is unfinished; finish it first");
+      }
+      // Without the retired set, an import could link garbage whose children are deleted already.
+      if (pin.loadVersion(GarbageOptions.FIRST_RETIRED_SET_OID).exists()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE, "A garbage collection is deleting objects; export after its end");
       }
       long tid = pin.getSnapshotTid();
       Location location = cluster.locate(previous == null ? null : previous.position(), tid);

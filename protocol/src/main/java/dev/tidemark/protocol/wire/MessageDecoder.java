@@ -113,6 +113,11 @@ final class MessageDecoder {
       case LIST_COMMITS -> HistoryCodec.decodeRequest(in);
       case COMMIT_LIST -> HistoryCodec.decodeReply(in);
       case TRIM_HISTORY -> new TrimHistory(in.getLong());
+      case COLLECT_GARBAGE -> MaintenanceCodec.decodeRequest(in);
+      case GARBAGE_STATUS -> MaintenanceCodec.decodeStatus(in);
+      case DESCRIBE_OBJECTS ->
+          new Message.DescribeObjects(in.getLong(), in.getLongs(Message.DescribeObjects.MAX_OIDS));
+      case OBJECT_DESCRIPTIONS -> MaintenanceCodec.decodeDescriptions(in);
       case FOUND_TID -> new FoundTid(in.getLong());
       case INVALIDATIONS -> decodeInvalidations(in);
       case CHANGE_SUMMARY ->

@@ -118,6 +118,14 @@ final class MessageEncoder {
       case ListCommits m -> HistoryCodec.encodeRequest(m, out.putEnum(MessageType.LIST_COMMITS));
       case CommitList m -> HistoryCodec.encodeReply(m, out.putEnum(MessageType.COMMIT_LIST));
       case TrimHistory m -> out.putEnum(MessageType.TRIM_HISTORY).putLong(m.horizonTid());
+      case Message.CollectGarbage m ->
+          MaintenanceCodec.encodeRequest(m, out.putEnum(MessageType.COLLECT_GARBAGE));
+      case Message.GarbageStatus m ->
+          MaintenanceCodec.encodeStatus(m, out.putEnum(MessageType.GARBAGE_STATUS));
+      case Message.DescribeObjects m ->
+          out.putEnum(MessageType.DESCRIBE_OBJECTS).putLong(m.snapshotTid()).putLongs(m.oids());
+      case Message.ObjectDescriptions m ->
+          MaintenanceCodec.encodeDescriptions(m, out.putEnum(MessageType.OBJECT_DESCRIPTIONS));
       case FoundTid m -> out.putEnum(MessageType.FOUND_TID).putLong(m.tid());
       case Goodbye m -> out.putEnum(MessageType.GOODBYE).putEnum(m.code()).putString(m.reason());
       case ChangeSummary m ->

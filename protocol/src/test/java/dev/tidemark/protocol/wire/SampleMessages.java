@@ -5,6 +5,8 @@ import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
@@ -54,6 +56,8 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.ObjectDescription;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.protocol.Version;
@@ -97,6 +101,11 @@ public final class SampleMessages {
         new Message.CommitList(
             1, 2, List.of(new LoggedCommit(bytes, CommitRecord.EMPTY.withWriter("writer")))),
         new Message.TrimHistory(1),
+        new Message.CollectGarbage(1, new GarbageOptions(2, true, false)),
+        new Message.GarbageStatus(
+            new GarbageReport(GarbageReport.Phase.SWEEPING, 1, 2, 3, 4, 5, 6), 7),
+        new Message.DescribeObjects(1, new long[] {2, 3}),
+        new Message.ObjectDescriptions(List.of(new ObjectDescription(1, 2, ObjectKind.BLOB, 3))),
         new Welcome(Verdict.DIVERGED, position, identity, Duration.ofHours(6).toMillis()),
         new Goodbye(ErrorCode.OVERLOADED, "reason"),
         batch,

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.ApplyProgress;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.BarrierProposed;
+import dev.tidemark.protocol.Message.CollectGarbage;
 import dev.tidemark.protocol.Message.Done;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.OutcomeUnknown;
@@ -27,6 +28,9 @@ import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.commit.budget.DiskBudget;
 import dev.tidemark.server.commit.budget.IndexPageBudget;
 import dev.tidemark.server.commit.budget.OidBudget;
+import dev.tidemark.server.commit.collection.CollectionContext;
+import dev.tidemark.server.commit.collection.GarbageCollector;
+import dev.tidemark.server.commit.collection.UploadReclaimer;
 import dev.tidemark.server.commit.validation.ConflictIndex;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.state.Command;
@@ -67,7 +71,10 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final FormatLevelReports formatLevels = new FormatLevelReports();
   private final Votes votes;
   private final HorizonPolicy horizonPolicy;
-  private boolean ready;
+  private final OwnCommits ownCommits;
+  private final GarbageCollector collector;
+  private final UploadReclaimer uploadReclaimer;
+  private volatile boolean ready;
   private long lastTickNanos;
 
   CommitCoordinator(long term, CommitContext context, Runnable onReady) {
@@ -105,6 +112,18 @@ final class CommitCoordinator implements PrimaryEndpoint {
             conflictIndex,
             reservations,
             new VoteResources(context, diskBudget, oidBudget, indexPageBudget));
+    this.ownCommits = new OwnCommits(context, votes);
+    CollectionContext collectionContext =
+        new CollectionContext(
+            context.validation(),
+            ownCommits,
+            conflictIndex.getGarbageGuard(),
+            votes::createBarrier,
+            this::isReady,
+            context.settings().heapBytes());
+    this.collector = new GarbageCollector(collectionContext);
+    this.uploadReclaimer =
+        new UploadReclaimer(collectionContext, context.settings().maxSnapshotAge());
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
     RandomGenerator random = context.environment().random();
@@ -138,6 +157,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
       case TrimHistory trim -> trimHistory(trim.horizonTid(), reply);
+      case CollectGarbage collection -> reply.accept(collector.answerRequest(collection));
       case Barrier barrier -> {
         logBarrier(barrier);
         reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
@@ -185,6 +205,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
     diskBudget.recordReport(
         context.environment().memberId(), context.getAvailableBytes(), scheduler.getNanos());
     ready = true;
+    collector.start();
+    uploadReclaimer.start();
     scheduler.schedule(TICK_NANOS, this::tick);
     onReady.run();
   }
@@ -216,7 +238,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private void trimHistory(long requestedTid, Consumer<PrimaryReply> reply) {
-    long horizonTid = Math.min(requestedTid, horizonPolicy.getPinnedTid(scheduler.getNanos()));
+    long horizonTid =
+        collector.limitHorizon(
+            Math.min(requestedTid, horizonPolicy.getPinnedTid(scheduler.getNanos())));
     long currentTid = context.state().get().getHorizonTid();
     if (horizonTid <= currentTid) {
       reply.accept(new Done(currentTid));
@@ -268,7 +292,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
             environment.diskSpace().get(),
             nowNanos);
     long commitFloorTid = timeline.getTidBefore(context.settings().commitIdLifetime());
-    proposer.propose(new Command.Tick(elapsedMillis, horizonTid, commitFloorTid), null);
+    proposer.propose(
+        new Command.Tick(elapsedMillis, collector.limitHorizon(horizonTid), commitFloorTid), null);
+    ownCommits.renewVotes();
     int commonLevel = formatLevels.findCommonLevel(environment.log().getMembers(), nowNanos);
     if (commonLevel > context.state().get().getFormatLevel()) {
       proposer.propose(new Command.RaiseFormatLevel(commonLevel), null);

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.DescribeObjects;
 import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.FindCommit;
 import dev.tidemark.protocol.Message.FindEpoch;
@@ -118,6 +119,12 @@ final class ClientSession extends Session {
       }
       case ListOids request ->
           requests.addRead(requestId, 0, reads.objects(), () -> listOids(request));
+      case DescribeObjects request ->
+          requests.addRead(
+              requestId,
+              (long) Long.BYTES * request.oids().length,
+              reads.objects(),
+              () -> ObjectDescriber.describeObjects(request, sentTid, context));
       case Audit audit -> startAudit(requestId, audit, sentTid);
       case ReadChanges(long afterTid) -> changeRequests.readChanges(requestId, afterTid);
       case FindTid(long minimumTid) -> changeRequests.findTid(requestId, minimumTid);

@@ -1,0 +1,109 @@
+package dev.tidemark.operations;
+
+import dev.tidemark.base.Units;
+import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark gc}. */
+@Command(
+    name = "gc",
+    description = "Delete the objects that no root reaches, while the database is in use.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class GcCommand implements Callable<Integer> {
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  @Mixin private ConnectionOptions connection;
+  @Mixin private OutputOptions output;
+
+  @Option(names = "--dry-run", description = "Count the garbage, and delete nothing.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "DURATION",
+      description =
+          "Keep what was in use within this time, such as 1h or 0s. Earlier commits may no longer be undoable. Default: the retained history.")
+  private @Nullable Duration keptDuration;
+
+  private final long startNanos = System.nanoTime();
+  private long lastPrintNanos = startNanos;
+
+  @Override
+  public Integer call() {
+    try (Cluster cluster = new Cluster(connection, "gc")) {
+      GarbageOptions options = new GarbageOptions(findSnapshotTid(cluster), dryRun, false);
+      GarbageReport report = cluster.getClient().collectGarbage(options, this::printProgress);
+      output.printResult(report, () -> formatResult(report));
+    }
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  private long findSnapshotTid(Cluster cluster) {
+    if (keptDuration == null) {
+      return 0;
+    }
+    try {
+      // A fixed value for "now" lets a repeated command resume the run.
+      return keptDuration.isZero()
+          ? Long.MAX_VALUE
+          : cluster.getClient().getHistory().findTidAt(Instant.now().minus(keptDuration));
+    } catch (SnapshotTooOldException _) {
+      return 0;
+    }
+  }
+
+  private void printProgress(GarbageReport report) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastPrintNanos < PROGRESS_INTERVAL_NANOS) {
+      return;
+    }
+    lastPrintNanos = nowNanos;
+    String state =
+        switch (report.phase()) {
+          case WAITING -> "Waiting for another run";
+          case MARKING ->
+              formatCounts(
+                  "Marking: read %,d of at most %,d objects",
+                  report.tracedCount(), report.objectCount());
+          case RETIRING -> "Retiring the garbage";
+          case SWEEPING, DONE ->
+              formatCounts(
+                  "Deleting: %,d of %,d objects", report.sweptCount(), report.garbageCount());
+        };
+    System.err.println(
+        state + " after " + TimeUnit.NANOSECONDS.toSeconds(nowNanos - startNanos) + " s");
+  }
+
+  private String formatResult(GarbageReport report) {
+    String summary =
+        "%s %s (%s) that no root has reached since TID %s."
+            .formatted(
+                dryRun ? "Would delete" : "Deleted",
+                formatCounts("%,d of %,d objects", report.garbageCount(), report.objectCount()),
+                Units.formatBytes(report.garbageBytes()),
+                report.snapshotTid());
+    if (report.garbageCount() > 0 && !dryRun) {
+      return summary + "\nTheir space is freed when history expires; see 'tidemark history trim'.";
+    }
+    return report.garbageCount() == 0 && keptDuration == null
+        ? summary + "\nNewer garbage is kept for undo; '--keep 0s' includes it."
+        : summary;
+  }
+
+  private static String formatCounts(String format, long count, long totalCount) {
+    return String.format(Locale.ROOT, format, count, totalCount);
+  }
+}
