@@ -1,5 +1,12 @@
 package dev.tidemark.benchmark.micro;
 
+import dev.tidemark.server.state.NodeWorkers;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.MapChanges;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.Objects;
+import java.util.Random;
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
@@ -38,11 +45,14 @@ import java.util.UUID;
  * log's bytes to the store and the change log. A round is 23,000 commits, which is one second at
  * scale 20, and ends with a checkpoint. The figures cover the second half of the rounds.
  *
- * <p>Arguments: DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB.
+ * <p>Arguments: DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT. With 0 articles, a round
+ * is instead 50 commits of 20,000 random keys, as a batch job writes them, and is printed by itself.
  */
 public final class ApplyBenchmark {
   private static final long ROOT_OID = 1;
   private static final int ROUND_COMMITS = 23_000;
+  private static final int BATCH_ROUND_COMMITS = 50;
+  private static final int BATCH_COMMIT_KEYS = 20_000;
   private static final int LOAD_BATCH_ARTICLES = 100;
   private static final long MICROS_PER_COMMIT = 43;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -56,8 +66,8 @@ public final class ApplyBenchmark {
   private long applyNanos;
   private long allocatedBytes;
 
-  private ApplyBenchmark(ObjectStore objects, ChangeLog changeLog, long cacheBytes) {
-    this.store = new NodeCachingStore(objects, cacheBytes);
+  private ApplyBenchmark(ObjectStore objects, ChangeLog changeLog, long cacheBytes, NodeWorkers workers) {
+    this.store = new NodeCachingStore(objects, cacheBytes, workers);
     this.changeLog = changeLog;
     machine =
         new StateMachine(
@@ -72,20 +82,27 @@ public final class ApplyBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 4) {
+    if (arguments.length != 5) {
       throw new IllegalArgumentException(
-          "Expected the arguments DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB");
+          "Expected the arguments DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT");
     }
     Path directory = Path.of(arguments[0]);
     int articleCount = Integer.parseInt(arguments[1]);
     try (ObjectStore objects = SegmentObjectStore.open(directory.resolve("store"));
-        ChangeLog changeLog = FileChangeLog.open(directory.resolve("changes"), 0)) {
+        ChangeLog changeLog = FileChangeLog.open(directory.resolve("changes"), 0);
+        ExecutorService pool = Executors.newFixedThreadPool(NodeWorkers.THREAD_COUNT)) {
       ApplyBenchmark benchmark =
-          new ApplyBenchmark(objects, changeLog, Long.parseLong(arguments[3]) << 20);
-      PostingWorkload workload = new PostingWorkload(articleCount);
+          new ApplyBenchmark(objects, changeLog, Long.parseLong(arguments[3]) << 20, NodeWorkers.create(pool, Integer.parseInt(arguments[4])));
+      PostingWorkload workload = new PostingWorkload(Math.max(1, articleCount));
       benchmark.loadArticles(workload, articleCount);
-      benchmark.runRounds(workload, Integer.parseInt(arguments[2]));
-      benchmark.checkEntryCount(workload.getEntryCount(), objects);
+      int roundCount = Integer.parseInt(arguments[2]);
+      if (articleCount == 0) {
+        benchmark.runBatchRounds(roundCount);
+        benchmark.checkEntryCount(benchmark.keyCount, objects);
+      } else {
+        benchmark.runRounds(workload, roundCount);
+        benchmark.checkEntryCount(workload.getEntryCount(), objects);
+      }
     }
   }
 
@@ -131,6 +148,28 @@ public final class ApplyBenchmark {
         (ProcessCounters.readCounter("io", "wchar") - startBytes) / keyCount,
         allocatedBytes / keyCount,
         store.getSizeBytes() / 1_000_000);
+  }
+
+  private void runBatchRounds(int roundCount) {
+    Random random = new Random(1);
+    for (int round = 0; round < roundCount; round++) {
+      List<byte[]> entries = new ArrayList<>();
+      while (entries.size() < BATCH_ROUND_COMMITS) {
+        MapChanges changes = new MapChanges(NodeLimits.DEFAULT_NODE_BYTES);
+        for (int count = 0; count < BATCH_COMMIT_KEYS; count++) {
+          byte[] key = new byte[12];
+          random.nextBytes(key);
+          changes.put(TreeEntry.ofKey(key));
+        }
+        MapWrite write = Objects.requireNonNull(changes.createWrite(false));
+        entries.add(encodeCommit(MapWrite.Action.UPDATE, write.operations()));
+      }
+      applyNanos = 0;
+      applyEntries(entries);
+      takeCheckpoint();
+      System.out.printf(
+          "%d keys: %.1f ms a commit%n", keyCount, applyNanos / 1e6 / BATCH_ROUND_COMMITS);
+    }
   }
 
   /** Reads the stored versions, past the cache. */
