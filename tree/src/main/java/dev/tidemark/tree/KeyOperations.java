@@ -84,6 +84,14 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return wrapBytes(output.array());
   }
 
+  /** Joins {@code parts}, whose keys ascend from each to the next. */
+  public static KeyOperations concatenate(List<KeyOperations> parts) {
+    ByteBuffer output =
+        ByteBuffer.allocate(parts.stream().mapToInt(part -> part.data.length).sum());
+    parts.forEach(part -> output.put(part.data));
+    return wrapBytes(output.array());
+  }
+
   /** Wraps the {@link #data} of operations that were {@linkplain #checkOperations checked}. */
   public static KeyOperations wrapBytes(byte[] data) {
     return new KeyOperations(data, TreeEntry.findOffsets(data, 1));

@@ -1,5 +1,8 @@
 package dev.tidemark.tree;
 
+import java.util.List;
+import java.util.function.BiFunction;
+
 /** The leaves that one commit changes in place, which needs no new OID. */
 public interface LeafStore extends NodeSource {
   /**
@@ -17,6 +20,15 @@ public interface LeafStore extends NodeSource {
   default boolean patchLeaf(
       long oid, KeyOperations operations, int start, int end, int minBytes, int maxBytes) {
     return false;
+  }
+
+  /**
+   * Returns the results of {@code update} for each of {@code parts}, which share no leaf. It may
+   * run them in parallel, each with a store of its own.
+   */
+  default List<KeyOperations> updateParts(
+      List<KeyOperations> parts, BiFunction<LeafStore, KeyOperations, KeyOperations> update) {
+    return parts.stream().map(part -> update.apply(this, part)).toList();
   }
 
   /** Stores the {@code leaf} that results from operations which {@link #patchLeaf} declined. */

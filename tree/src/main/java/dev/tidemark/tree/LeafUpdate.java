@@ -1,8 +1,12 @@
 package dev.tidemark.tree;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first stage of a {@link TreeUpdate}. It allocates no OID and changes no inner node, so its
@@ -11,14 +15,19 @@ import java.util.stream.IntStream;
 public final class LeafUpdate {
   private static final int PREFETCH_OPERATIONS = 64;
 
+  /** Bounds the leaves of one part of a large write. */
+  private static final int MAX_PART_BYTES = 1 << 20;
+
+  private static final int MAX_PART_OPERATIONS = 256;
+
   private final LeafStore store;
   private final KeyOperations operations;
   private final int maxNodeBytes;
 
-  private LeafUpdate(LeafStore store, MapWrite write) {
+  private LeafUpdate(LeafStore store, KeyOperations operations, int maxNodeBytes) {
     this.store = store;
-    this.operations = write.operations();
-    this.maxNodeBytes = write.maxNodeBytes();
+    this.operations = operations;
+    this.maxNodeBytes = maxNodeBytes;
   }
 
   /**
@@ -31,9 +40,42 @@ public final class LeafUpdate {
       return write.operations();
     }
     TreeNode root = store.getNode(rootOid);
-    return root.isLeaf()
-        ? write.operations()
-        : new LeafUpdate(store, write).updateLeavesInPlace(rootOid, root);
+    if (root.isLeaf()) {
+      return write.operations();
+    }
+    BiFunction<LeafStore, KeyOperations, KeyOperations> update =
+        (leaves, part) ->
+            new LeafUpdate(leaves, part, write.maxNodeBytes()).updateLeavesInPlace(rootOid, root);
+    int partSize = Math.min(MAX_PART_OPERATIONS, MAX_PART_BYTES / write.maxNodeBytes());
+    return write.operations().getCount() <= partSize
+        ? update.apply(store, write.operations())
+        : KeyOperations.concatenate(
+            store.updateParts(splitOperations(store, root, write.operations(), partSize), update));
+  }
+
+  /** Each part has {@code partSize} operations, and the others of its last leaf. */
+  private static List<KeyOperations> splitOperations(
+      NodeSource nodes, TreeNode root, KeyOperations operations, int partSize) {
+    List<KeyOperations> parts = new ArrayList<>();
+    for (int start = 0, end; start < operations.getCount(); start = end) {
+      end = operations.getCount();
+      if (end - start > partSize) {
+        int last = start + partSize - 1;
+        end = operations.skipBelow(last, findLeafEnd(nodes, root, operations.getKey(last)));
+      }
+      parts.add(operations.sliceOperations(start, end));
+    }
+    return parts;
+  }
+
+  /** Returns the {@code highKey} of the leaf of {@code key}, without reading that leaf. */
+  private static byte @Nullable [] findLeafEnd(NodeSource nodes, TreeNode root, byte[] key) {
+    TreeNode parent = root;
+    while (parent.level() > 1) {
+      parent = nodes.getNode(parent.getChildOid(parent.findChildIndex(key)));
+    }
+    int nextIndex = parent.findChildIndex(key) + 1;
+    return nextIndex < parent.getEntryCount() ? parent.getKey(nextIndex) : parent.highKey();
   }
 
   private KeyOperations updateLeavesInPlace(long rootOid, TreeNode root) {

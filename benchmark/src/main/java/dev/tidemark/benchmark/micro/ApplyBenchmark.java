@@ -1,12 +1,5 @@
 package dev.tidemark.benchmark.micro;
 
-import dev.tidemark.server.state.NodeWorkers;
-import dev.tidemark.tree.TreeEntry;
-import dev.tidemark.tree.MapChanges;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.Objects;
-import java.util.Random;
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
@@ -21,6 +14,7 @@ import dev.tidemark.server.state.EntryCodec;
 import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
@@ -30,15 +24,21 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeCursor;
+import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Measures the apply thread alone on the word index of the {@code publishing} workload: from the
@@ -46,7 +46,8 @@ import java.util.UUID;
  * scale 20, and ends with a checkpoint. The figures cover the second half of the rounds.
  *
  * <p>Arguments: DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT. With 0 articles, a round
- * is instead 50 commits of 20,000 random keys, as a batch job writes them, and is printed by itself.
+ * is instead 50 commits of 20,000 random keys, as a batch job writes them, and is printed by
+ * itself.
  */
 public final class ApplyBenchmark {
   private static final long ROOT_OID = 1;
@@ -66,7 +67,8 @@ public final class ApplyBenchmark {
   private long applyNanos;
   private long allocatedBytes;
 
-  private ApplyBenchmark(ObjectStore objects, ChangeLog changeLog, long cacheBytes, NodeWorkers workers) {
+  private ApplyBenchmark(
+      ObjectStore objects, ChangeLog changeLog, long cacheBytes, NodeWorkers workers) {
     this.store = new NodeCachingStore(objects, cacheBytes, workers);
     this.changeLog = changeLog;
     machine =
@@ -92,7 +94,11 @@ public final class ApplyBenchmark {
         ChangeLog changeLog = FileChangeLog.open(directory.resolve("changes"), 0);
         ExecutorService pool = Executors.newFixedThreadPool(NodeWorkers.THREAD_COUNT)) {
       ApplyBenchmark benchmark =
-          new ApplyBenchmark(objects, changeLog, Long.parseLong(arguments[3]) << 20, NodeWorkers.create(pool, Integer.parseInt(arguments[4])));
+          new ApplyBenchmark(
+              objects,
+              changeLog,
+              Long.parseLong(arguments[3]) << 20,
+              NodeWorkers.create(pool, Integer.parseInt(arguments[4])));
       PostingWorkload workload = new PostingWorkload(Math.max(1, articleCount));
       benchmark.loadArticles(workload, articleCount);
       int roundCount = Integer.parseInt(arguments[2]);

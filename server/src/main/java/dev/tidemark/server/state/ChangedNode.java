@@ -18,6 +18,7 @@ final class ChangedNode implements PendingVersions.PendingVersion {
   private final byte @Nullable [] highKey;
   private final byte[] data;
   private final int @Nullable [] offsets;
+  private @Nullable WholeVersion encodedWrite;
 
   /** A node that is not {@code cacheable} drops its offsets, which may be a third of its memory. */
   ChangedNode(long oid, DecodedMap map, TreeNode node, boolean cacheable) {
@@ -47,8 +48,15 @@ final class ChangedNode implements PendingVersions.PendingVersion {
     return oid;
   }
 
+  /** Keeps the result of {@link #createWrite}, so that the apply thread need not compute it. */
+  void encodeAhead() {
+    encodedWrite = createWrite();
+  }
+
   @Override
   public WholeVersion createWrite() {
-    return new Put(oid, NodeEnvelopes.encodeNode(oid, createNode(), rootOid, uncached));
+    return encodedWrite != null
+        ? encodedWrite
+        : new Put(oid, NodeEnvelopes.encodeNode(oid, createNode(), rootOid, uncached));
   }
 }

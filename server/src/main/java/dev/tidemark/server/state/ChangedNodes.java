@@ -4,16 +4,20 @@ import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * The cache may evict any node meanwhile, so a commit holds only the new content of its nodes.
  */
 final class ChangedNodes implements NodeStore {
+  /** Encoding fewer nodes takes less time than waking a worker. */
+  private static final int MIN_PARALLEL_NODES = 32;
+
   private final CommitEvaluation evaluation;
   private final NodeCachingStore store;
   private final NodeTable table;
@@ -30,6 +37,9 @@ final class ChangedNodes implements NodeStore {
   private final LongOpenHashSet deletedOids = new LongOpenHashSet(0);
   private final LongOpenHashSet createdOids = new LongOpenHashSet(0);
   private final List<Patch> leafPatches = new ArrayList<>();
+
+  /** Saves building, or loading again, the unchanged leaves that are about to split or merge. */
+  private final Long2ObjectOpenHashMap<TreeNode> builtLeaves = new Long2ObjectOpenHashMap<>(0);
 
   /** A prefix of {@link #leafPatches}, which only a cache miss extends. */
   private final Map<Long, Patch> patchesByOid = new HashMap<>();
@@ -52,7 +62,58 @@ final class ChangedNodes implements NodeStore {
   @Override
   public TreeNode getNode(long oid) {
     ChangedNode changed = nodes.get(oid);
-    return changed != null ? changed.createNode() : getCachedNode(oid).createLatestNode();
+    if (changed != null) {
+      return changed.createNode();
+    }
+    TreeNode built = builtLeaves.remove(oid);
+    return built != null ? built : getCachedNode(oid).createLatestNode();
+  }
+
+  /** Runs the parts in parallel, in rounds that each hold about the table's slack. */
+  @Override
+  public List<KeyOperations> updateParts(
+      List<KeyOperations> parts, BiFunction<LeafStore, KeyOperations, KeyOperations> update) {
+    KeyOperations[] remainders = new KeyOperations[parts.size()];
+    for (int[] pending = IntStream.range(0, parts.size()).toArray(); pending.length > 0; ) {
+      int[] indexes = pending;
+      @Nullable LeafPart[] results = new LeafPart[indexes.length];
+      AtomicLong heldBytes = new AtomicLong();
+      store
+          .getWorkers()
+          .computations()
+          .forEachIndex(
+              indexes.length,
+              position -> {
+                if (heldBytes.get() <= table.getSlackBytes()) {
+                  LeafPart part = new LeafPart(evaluation);
+                  remainders[indexes[position]] = update.apply(part, parts.get(indexes[position]));
+                  heldBytes.addAndGet(part.computeHeldBytes());
+                  results[position] = part;
+                }
+              });
+      Arrays.stream(results).filter(Objects::nonNull).forEach(this::addPart);
+      table.evictAboveSlack();
+      pending = Arrays.stream(indexes).filter(index -> remainders[index] == null).toArray();
+    }
+    return List.of(remainders);
+  }
+
+  private void addPart(LeafPart part) {
+    table.addBytes(part.growthBytes);
+    for (CachedNode node : part.loadedNodes.values()) {
+      // Adjacent parts may both have loaded an inner node.
+      if (table.findNode(node.oid) == null) {
+        table.putNode(node);
+      }
+    }
+    leafPatches.addAll(part.patches);
+    part.wholeLeaves.forEach(this::setNode);
+    part.builtLeaves.forEach(
+        (oid, leaf) -> {
+          if (evaluation.tryReserveBuiltBytes(leaf)) {
+            builtLeaves.put(oid, leaf);
+          }
+        });
   }
 
   /** Returns the entry of a stored node, with this commit's patch if it has one. */
@@ -62,40 +123,13 @@ final class ChangedNodes implements NodeStore {
       cached.markReferenced();
       return cached;
     }
-    return addLoadedNode(evaluation.loadNode(map.rootOid(), oid));
-  }
-
-  /** Loads in parallel the stored nodes {@code oids} whose {@code entries} are null. */
-  private void loadMissingNodes(long[] oids, @Nullable CachedNode[] entries) {
-    LongArrayList missingOids = new LongArrayList(0);
-    for (int index = 0; index < oids.length; index++) {
-      if (entries[index] == null
-          && !missingOids.contains(oids[index])
-          && !store.isDecoded(oids[index], evaluation.previousTid)) {
-        missingOids.add(oids[index]);
-      }
-    }
-    if (missingOids.size() > 1) {
-      CachedNode[] loaded = new CachedNode[missingOids.size()];
-      store
-          .getWorkers()
-          .reads()
-          .forEachIndex(
-              loaded.length,
-              index ->
-                  loaded[index] =
-                      store.loadNode(missingOids.getLong(index), evaluation.previousTid));
-      Arrays.stream(loaded).forEach(this::addLoadedNode);
-    }
-  }
-
-  private CachedNode addLoadedNode(CachedNode cached) {
+    cached = evaluation.loadNode(map.rootOid(), oid);
     table.evictAboveSlack();
     table.putNode(cached);
     for (Patch patch : leafPatches.subList(patchesByOid.size(), leafPatches.size())) {
       patchesByOid.put(patch.oid(), patch);
     }
-    Patch evictedPatch = patchesByOid.get(cached.oid);
+    Patch evictedPatch = patchesByOid.get(oid);
     if (evictedPatch != null) {
       cached.restorePatch(tid, evictedPatch);
     }
@@ -105,7 +139,6 @@ final class ChangedNodes implements NodeStore {
   @Override
   public List<TreeNode> getNodes(long[] oids) {
     @Nullable CachedNode[] entries = table.findNodes(oids);
-    loadMissingNodes(oids, entries);
     List<TreeNode> result = new ArrayList<>(oids.length);
     for (int index = 0; index < oids.length; index++) {
       CachedNode cached = entries[index];
@@ -133,10 +166,8 @@ final class ChangedNodes implements NodeStore {
 
   @Override
   public void prefetchNodes(long[] oids) {
-    @Nullable CachedNode[] entries = table.findNodes(oids);
-    loadMissingNodes(oids, entries);
     int sum = 0;
-    for (CachedNode cached : entries) {
+    for (CachedNode cached : table.findNodes(oids)) {
       sum += cached == null ? 0 : cached.touchBuffer();
     }
     touchedSum = sum;
@@ -197,16 +228,24 @@ final class ChangedNodes implements NodeStore {
         changedOids.addNode(patch.oid(), false);
       }
     }
+    List<ChangedNode> encodedNodes = new ArrayList<>();
     nodes.forEach(
         (oid, changed) -> {
           Patch patch = updateCache(changed);
           changedOids.addNode(oid, createdOids.contains(oid));
           if (patch == null) {
             versions.addVersion(changed);
+            if (changed.isCacheable() && nodes.size() >= MIN_PARALLEL_NODES) {
+              encodedNodes.add(changed);
+            }
           } else {
             patches.add(patch);
           }
         });
+    store
+        .getWorkers()
+        .computations()
+        .forEachIndex(encodedNodes.size(), index -> encodedNodes.get(index).encodeAhead());
     deletedOids.forEach(
         (long oid) -> {
           table.removeNode(oid);

@@ -18,6 +18,9 @@ final class CommitEvaluation {
   /** What is left of the commit's allowance for changed nodes that will be cached. */
   private long cacheableBytes;
 
+  /** The same for unchanged leaves that are kept between the stages. */
+  private long builtBytes;
+
   private final List<Mutation> mutations;
 
   /** The first of the {@link #mutations} that {@link #loadNode} has neither read nor passed. */
@@ -38,6 +41,7 @@ final class CommitEvaluation {
     this.previousTid = previousTid;
     this.oidAllocator = oidAllocator;
     this.cacheableBytes = table.getSlackBytes();
+    this.builtBytes = table.getSlackBytes();
   }
 
   /**
@@ -62,6 +66,11 @@ final class CommitEvaluation {
       unreadIndex = unread.nextIndex();
     }
     return store.loadNode(oid, previousTid);
+  }
+
+  boolean tryReserveBuiltBytes(TreeNode leaf) {
+    builtBytes -= CachedNode.computeWeightBytes(leaf);
+    return builtBytes >= 0;
   }
 
   /** Returns whether the changed {@code node} may be cached. */

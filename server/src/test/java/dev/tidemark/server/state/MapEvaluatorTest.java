@@ -17,6 +17,8 @@ import dev.tidemark.server.TestStores;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeCodec;
@@ -33,8 +35,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +52,7 @@ class MapEvaluatorTest {
   private final Random random = new Random(1);
   private final Reference reference = new Reference();
   private final List<MapWrite> log = new ArrayList<>();
+  private NodeWorkers workers = NodeWorkers.NONE;
 
   @ParameterizedTest
   @CsvSource({
@@ -68,6 +74,26 @@ class MapEvaluatorTest {
       }
     }
     assertThat(server.patchCount).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 200_000, 100_000_000})
+  void largeWritesInParallelGiveTheVersionsOfOnePass(long capacityBytes) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(4)) {
+      workers = NodeWorkers.create(pool, /* coreCount= */ 4);
+      Server server = new Server(TestStores.openStore(), capacityBytes, 0, ROOT_OID + 1);
+      for (int count = 0; count < 30; count++) {
+        long[] expectedOids =
+            logRandomWrite(256, 3000, 20_000, /* removePercent= */ count / 10 == 1 ? 90 : 10);
+        assertThat(server.applyNext().invalidatedOids()).isEqualTo(expectedOids);
+        for (long oid : expectedOids) {
+          assertThat(server.store.load(oid, server.lastTid).envelope())
+              .isEqualTo(reference.store.load(oid, server.lastTid).envelope());
+          assertNodeMatches(server, oid, server.lastTid);
+        }
+      }
+      assertThat(server.patchCount).isGreaterThan(5000);
+    }
   }
 
   /** The commits have more maps than a {@link PreparedCommit} decodes. */
@@ -183,14 +209,20 @@ class MapEvaluatorTest {
 
   /** The map grows and shrinks in turns. Returns the OIDs that the write changes. */
   private long[] logRandomWrite(int maxNodeBytes) {
+    return logRandomWrite(maxNodeBytes, 0, 1200, log.size() / 300 % 2 == 0 ? 10 : 90);
+  }
+
+  private long[] logRandomWrite(
+      int maxNodeBytes, int minOperationCount, int keyCount, int removePercent) {
     MapChanges changes = new MapChanges(maxNodeBytes);
     if (log.isEmpty() || random.nextInt(700) == 0) {
       changes.reset(log.isEmpty() ? MapWrite.Action.CREATE : MapWrite.Action.CLEAR);
     }
-    int removePercent = log.size() / 300 % 2 == 0 ? 10 : 90;
-    for (int count = 1 + random.nextInt(random.nextInt(20) == 0 ? 200 : 8); count > 0; count--) {
+    for (int count = 1 + random.nextInt(random.nextInt(20) == 0 ? 200 : 8);
+        count > -minOperationCount;
+        count--) {
       // Long keys share the prefixes for which the evaluator keeps hints.
-      int number = random.nextInt(1200);
+      int number = random.nextInt(keyCount);
       byte[] key =
           (number % 3 == 0 ? number % 7 + "-common-part-" + number : "" + number).getBytes(UTF_8);
       if (random.nextInt(100) < removePercent) {
@@ -240,7 +272,7 @@ class MapEvaluatorTest {
     int patchCount;
 
     Server(ObjectStore baseStore, long capacityBytes, long checkpointTid, long checkpointOid) {
-      store = new NodeCachingStore(baseStore, capacityBytes);
+      store = new NodeCachingStore(baseStore, capacityBytes, workers);
       evaluator = new MapEvaluator(store);
       evaluator.startAt(checkpointTid);
       lastTid = checkpointTid;
@@ -285,6 +317,13 @@ class MapEvaluatorTest {
     @Override
     public TreeNode getNode(long oid) {
       return nodes.get(oid);
+    }
+
+    /** Joins the parts again, as the releases before parallel apply evaluated a write. */
+    @Override
+    public List<KeyOperations> updateParts(
+        List<KeyOperations> parts, BiFunction<LeafStore, KeyOperations, KeyOperations> update) {
+      return List.of(update.apply(this, KeyOperations.concatenate(parts)));
     }
 
     @Override
