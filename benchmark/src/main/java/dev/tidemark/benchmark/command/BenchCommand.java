@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
       AppendsCommand.class,
       ContentionCommand.class,
       BlobsCommand.class,
+      GarbageCommand.class,
       ReadBackCommand.class,
       CheckCommand.class,
       HotNodeCommand.class,

@@ -1,17 +1,13 @@
 package dev.tidemark.benchmark.command;
 
-import dev.tidemark.benchmark.setup.ClusterOptions;
-import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.setup.Options;
+import dev.tidemark.benchmark.setup.TargetOptions;
 import dev.tidemark.benchmark.setup.WorkDirectory;
 import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
-import dev.tidemark.testkit.LocalCluster;
-import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,7 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,19 +57,7 @@ public final class BlobsCommand implements Callable<Integer> {
   @Option(names = "--runs", paramLabel = "COUNT", description = "Blobs to write. Default: 3.")
   private int runCount = 3;
 
-  @Option(
-      names = "--servers",
-      paramLabel = "HOST:PORT,...",
-      description = "Use this cluster, without TLS, instead of starting one.")
-  private @Nullable String servers;
-
-  @Option(
-      names = "--directory",
-      paramLabel = "DIRECTORY",
-      description = "Keep the cluster here. Default: a temporary one.")
-  private @Nullable Path directory;
-
-  @Mixin private ClusterOptions clusterOptions;
+  @Mixin private TargetOptions target;
   @Mixin private OutputOptions output;
 
   /** Incompressible. It repeats its first block at its end, so that any block is contiguous. */
@@ -82,13 +65,12 @@ public final class BlobsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    clusterOptions.validateOptions();
     Options.require(sizeBytes > 0 && runCount > 0, "--size and --runs must be positive");
     new SplittableRandom(1).nextBytes(pattern);
     System.arraycopy(pattern, 0, pattern, PATTERN_BYTES, BLOCK_BYTES);
     List<Run> runs = new ArrayList<>();
-    try (WorkDirectory work = new WorkDirectory(directory);
-        TidemarkClient client = createBuilder(work).inMemoryCache().connect()) {
+    try (WorkDirectory work = target.createWorkDirectory();
+        TidemarkClient client = target.connectClient(work)) {
       while (runs.size() < runCount) {
         runs.add(measureRun(client, measureDiskRate(work.resolve("disk-rate"))));
       }
@@ -106,14 +88,6 @@ public final class BlobsCommand implements Callable<Integer> {
                 run.equal));
     output.printResult(runs, table::toString);
     return Options.getExitCode(!runs.stream().allMatch(Run::equal));
-  }
-
-  private TidemarkClientBuilder createBuilder(WorkDirectory work) throws IOException {
-    if (servers != null) {
-      return Drivers.createBuilder(servers, null);
-    }
-    LocalCluster cluster = work.startCluster(clusterOptions::configure);
-    return Drivers.createBuilder(cluster.getServers(), cluster.getCertificates(Role.WRITE));
   }
 
   private long measureDiskRate(Path path) throws IOException {
