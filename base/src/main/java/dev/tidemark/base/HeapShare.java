@@ -31,6 +31,9 @@ public enum HeapShare {
   /** The table that predicts loads. */
   SUCCESSORS(1, 32L << 20),
 
+  /** The counts, rankings and latest versions of the objects that many clients read. */
+  POPULARITY(1, 64L << 20),
+
   /** Intact copies of damaged superseded versions. */
   REPAIRED_HISTORY(1, 128L << 20),
 

@@ -16,6 +16,8 @@ import java.time.Instant;
  * @param reconnectionCount connections verified after the first
  * @param crossedReplyCount loaded versions that arrived after an invalidation of their object
  * @param invalidatedOidCount OIDs in the applied invalidations
+ * @param pushedCount new versions of popular objects that the server sent unasked
+ * @param preloadedCount popular objects that were loaded in the background
  * @param cacheResetCount times that a cache with contents was discarded
  * @param cacheFaultCount cached versions that a server proved wrong; any is an alarm
  * @param lastVerificationDuration from the latest successful connection attempt until serving
@@ -34,6 +36,8 @@ public record ClientStatistics(
     long reconnectionCount,
     long crossedReplyCount,
     long invalidatedOidCount,
+    long pushedCount,
+    long preloadedCount,
     long cacheResetCount,
     long cacheFaultCount,
     long cacheEntryCount,

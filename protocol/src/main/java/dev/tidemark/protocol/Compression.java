@@ -1,5 +1,7 @@
 package dev.tidemark.protocol;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -9,16 +11,19 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * Wraps an {@link Envelope} in a compressed one. The committing client compresses once, which saves
- * bytes in every socket, log and store. A loading client expands once, before its cache, so that
- * hits stay zero-copy (journal/compression.md).
+ * bytes in every socket, log and store. A client caches the plain form of the objects that it reads
+ * most, so that their hits stay zero-copy (journal/compression.md).
  *
  * <pre>
  * crc32c:4 (of all that follows)  format:1  plainLength:4  LZ4 block of the plain envelope
  * </pre>
  */
 public final class Compression {
-  private static final int MIN_COMPRESSED_BYTES = 256;
-  private static final int MAX_SMALL_BYTES = 32 << 10;
+  public static final int MIN_COMPRESSED_BYTES = 256;
+
+  /** An event loop may convert an envelope up to this size. */
+  public static final int MAX_SMALL_BYTES = 32 << 10;
+
   private static final int MAX_READ_AHEAD_REFERENCES = 1 << 16;
   private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
   private static final LZ4Compressor COMPRESSOR = Lz4Library.FACTORY.fastCompressor();
@@ -44,6 +49,17 @@ public final class Compression {
     return compressed.putInt(0, Envelope.computeChecksum(compressed.array())).array();
   }
 
+  /** Like {@link #compress}, for an envelope of either form. */
+  public static byte[] compressIfPlain(byte[] envelope) {
+    return isCompressed(MemorySegment.ofArray(envelope)) ? envelope : compress(envelope);
+  }
+
+  public static boolean isCompressed(MemorySegment envelope) {
+    return envelope.byteSize() >= HEADER_BYTES
+        && Envelope.getFormat(envelope.get(ValueLayout.JAVA_BYTE, Integer.BYTES))
+            == Envelope.FORMAT_LZ4;
+  }
+
   /**
    * For an event loop, which a large object would hold up for a millisecond: such an object is
    * cached compressed, and each reader expands it.
@@ -53,8 +69,8 @@ public final class Compression {
   }
 
   /**
-   * Returns whether clients cache the plain form. Only then may servers differ in the form that
-   * they store, because an audit compares the checksum of the cached one.
+   * Returns whether clients audit the plain form. Only then may servers differ in the form that
+   * they store.
    */
   public static boolean isCachedExpanded(byte[] envelope) {
     return envelope.length <= MAX_SMALL_BYTES;

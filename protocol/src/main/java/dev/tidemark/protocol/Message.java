@@ -196,7 +196,8 @@ public sealed interface Message {
    * Tells the server what the client reads (I8). The server may answer with {@link PopularOids},
    * and may precede later {@link Invalidations} with a {@link Fetched} of request ID 0.
    *
-   * @param oids a sample of the reads, in order; {@link #SEPARATOR} ends a chain of reads
+   * @param oids a sample of the reads, in order, with {@link #MISS_FLAG} in each that waited for a
+   *     load of its own; {@link #SEPARATOR} ends a chain of reads
    * @param readCount the reads since the previous report, from which {@code oids} was sampled
    * @param retentionBytes the cache space for popular objects
    * @param preloadedBytes the size of the objects that were preloaded since the previous report,
@@ -211,6 +212,17 @@ public sealed interface Message {
 
     /** A load costs as much as sending this many more bytes. */
     public static final int PRELOAD_OVERHEAD_BYTES = 4096;
+
+    public static final long MISS_FLAG = 1L << 62;
+
+    /** Returns the OID of an element of {@code oids}, which is negative for a separator. */
+    public static long getOid(long read) {
+      return read & ~MISS_FLAG;
+    }
+
+    public static boolean isMiss(long read) {
+      return (read & MISS_FLAG) != 0;
+    }
   }
 
   /**

@@ -17,12 +17,12 @@ import dev.tidemark.server.commit.validation.ConflictStatistics;
 import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.popularity.PopularityTracker;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
-import dev.tidemark.server.session.SuccessorTable;
 import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
@@ -184,7 +184,14 @@ public final class ServerCore {
             barriers,
             router,
             () -> draining,
-            new SuccessorTable(settings.heapBytes()),
+            new PopularityTracker(
+                settings.heapBytes(),
+                environment.store(),
+                stateMachine.getTail(),
+                state,
+                scheduler,
+                loadExecutor,
+                counters),
             claimedOid::get,
             new AtomicInteger(),
             counters);

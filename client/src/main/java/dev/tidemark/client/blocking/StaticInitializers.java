@@ -11,17 +11,24 @@ public final class StaticInitializers {
       """
       base.Units
       base.concurrent.CompletionWaiter
+      base.concurrent.ParallelLoop
       client.FetchHint
       client.Isolation
       client.NodeCache
       client.Priority
+      client.ProtectedRestorer
       client.References
       client.TidemarkClientBuilder
+      client.blocking.BlobInputStream
+      client.blocking.BlockingBlobUpload
+      client.blocking.BlockingBlobUpload$State
       client.blocking.BlockingReadTransaction
       client.blocking.BlockingTransaction
       client.blocking.CallGuard
+      client.blocking.ChunkUploader
       client.blocking.ListenerQueue
       client.blocking.TransactionRunner
+      client.blocking.UndoWriter
       client.cache.BackgroundQueue
       client.cache.BackgroundSync
       client.cache.CacheSlot
@@ -44,17 +51,22 @@ public final class StaticInitializers {
       client.session.LockWaits
       client.session.MessageDispatcher
       client.session.Operation
+      client.session.Preloader
+      client.session.ReadReporter
       client.session.Rebalancer
       client.session.Refusals$1
       client.session.RoundTripProbe
       client.session.ServerSelector
       client.session.Session
       protocol.AddedReferences
+      protocol.CommitFilter
       protocol.CommitRecord
       protocol.CommitRecord$Field
       protocol.CommitTime
       protocol.Compression
       protocol.ErrorCode
+      protocol.GarbageOptions
+      protocol.GarbageReport$Phase
       protocol.Limits
       protocol.Lz4Library
       protocol.Message$AllocateOids
@@ -67,6 +79,7 @@ public final class StaticInitializers {
       protocol.stream.FlowLimits
       protocol.stream.TransferSink
       protocol.wire.Lane
+      protocol.wire.MaintenanceCodec
       protocol.wire.MessageDecoder
       protocol.wire.MessageDecoder$1
       protocol.wire.MessageType
@@ -88,6 +101,9 @@ public final class StaticInitializers {
       transport.tls.Role
       transport.tls.ServerCertificateChecks$1
       transport.tls.TlsEngines
+      tree.DependentReads
+      tree.EntryField
+      tree.EntryField$Part
       tree.KeyInterval
       tree.KeyOperations
       tree.KeyOperations$Kind
@@ -100,6 +116,10 @@ public final class StaticInitializers {
       tree.TreeNode$1
       tree.TreeUpdate$1
       tree.UpdateEstimate$Change
+      tree.WriteSet
+      tree.WriteSet$1
+      tree.WrittenMap
+      tree.WrittenMap$Scope
       """;
 
   private StaticInitializers() {}

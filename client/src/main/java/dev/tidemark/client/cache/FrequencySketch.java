@@ -12,8 +12,11 @@ package dev.tidemark.client.cache;
 final class FrequencySketch {
   private static final int BUCKET_SIZE = 8;
 
-  /** The low bits of a cell hold the count, and the others the fingerprint. */
+  // A cell is  fingerprint:21  retention level:3  count:8.
   private static final int COUNT_MASK = 0xff;
+  private static final int RETENTION_UNIT = 0x100;
+  private static final int RETENTION_MASK = 0x700;
+  private static final int VALUE_MASK = RETENTION_MASK | COUNT_MASK;
 
   private static final int MIN_BUCKET_COUNT = 16;
   private static final int MAX_BUCKET_COUNT = 1 << 22;
@@ -32,6 +35,7 @@ final class FrequencySketch {
   private final int bucketCount;
   private int missWeight;
   private int nextHalvedBucket;
+  private boolean anyRetained;
 
   FrequencySketch(long capacityBytes) {
     long proportionalCount = capacityBytes / CAPACITY_BYTES_PER_BUCKET;
@@ -45,6 +49,37 @@ final class FrequencySketch {
     long hash = Hashing.mixBits(oid);
     int cell = cells[findCell(hash)];
     return matchesHash(cell, hash) ? cell & COUNT_MASK : 0;
+  }
+
+  /** Returns 7 after {@link #retainObject}, and one less after each {@link #ageRetention}. */
+  int getRetentionLevel(long oid) {
+    if (!anyRetained) {
+      return 0;
+    }
+    long hash = Hashing.mixBits(oid);
+    int cell = cells[findCell(hash)];
+    return matchesHash(cell, hash) ? (cell & RETENTION_MASK) / RETENTION_UNIT : 0;
+  }
+
+  void retainObject(long oid) {
+    long hash = Hashing.mixBits(oid);
+    int index = findCell(hash);
+    int cell = cells[index];
+    cells[index] = (matchesHash(cell, hash) ? cell : getFingerprint(hash)) | RETENTION_MASK;
+    anyRetained = true;
+  }
+
+  void ageRetention() {
+    if (anyRetained) {
+      anyRetained = false;
+      for (int index = 0; index < cells.length; index++) {
+        int cell = cells[index];
+        if ((cell & RETENTION_MASK) != 0) {
+          cells[index] = cell - RETENTION_UNIT;
+          anyRetained = true;
+        }
+      }
+    }
   }
 
   void recordAccess(long oid) {
@@ -90,7 +125,7 @@ final class FrequencySketch {
     int lowestCount = Integer.MAX_VALUE;
     for (int offset = 0; offset < BUCKET_SIZE; offset++) {
       int index = firstIndex + ((offset + (int) (hash >>> 24)) & (BUCKET_SIZE - 1));
-      int count = cells[index] & COUNT_MASK;
+      int count = (cells[index] & COUNT_MASK) + (cells[index] & RETENTION_MASK) / RETENTION_UNIT;
       if (count < lowestCount) {
         lowestCount = count;
         lowestIndex = index;
@@ -100,10 +135,10 @@ final class FrequencySketch {
   }
 
   private static boolean matchesHash(int cell, long hash) {
-    return (cell & ~COUNT_MASK) == getFingerprint(hash);
+    return (cell & ~VALUE_MASK) == getFingerprint(hash);
   }
 
   private static int getFingerprint(long hash) {
-    return (int) hash & ~COUNT_MASK;
+    return (int) hash & ~VALUE_MASK;
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.client.cache;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Limits;
@@ -174,6 +175,11 @@ final class LogStructuredCache implements ObjectCache {
   }
 
   @Override
+  public byte[] convertEnvelope(long oid, byte[] envelope) {
+    return store.convertEnvelope(oid, envelope);
+  }
+
+  @Override
   public void install(Version version) {
     long oid = version.oid();
     Invariant.check(
@@ -191,6 +197,21 @@ final class LogStructuredCache implements ObjectCache {
     if (location != RecordLog.NO_ADDRESS) {
       index.put(new IndexEntry(oid, version.startTid(), version.endTid(), location));
     }
+  }
+
+  @Override
+  public void retainObject(long oid) {
+    sketch.retainObject(oid);
+  }
+
+  @Override
+  public void ageRetention() {
+    sketch.ageRetention();
+  }
+
+  @Override
+  public long getRetentionBytes() {
+    return store.getRetentionBytes();
   }
 
   @Override
@@ -365,7 +386,8 @@ final class LogStructuredCache implements ObjectCache {
         byte[] envelope = version.envelope();
         oids[count] = entry.oid();
         startTids[count] = entry.startTid();
-        checksums[count++] = envelope == null ? 0 : Envelope.getChecksum(envelope);
+        checksums[count++] =
+            envelope == null ? 0 : Envelope.getChecksum(Compression.expandIfSmall(envelope));
       }
     }
     return new Sample(

@@ -48,11 +48,25 @@ public interface ObjectCache extends AutoCloseable {
   /** Returns whether the index has an entry at {@code snapshotTid}. Does not count as an access. */
   boolean contains(long oid, long snapshotTid);
 
+  /** Returns the form, plain or compressed, in which an intact {@code envelope} is best cached. */
+  byte[] convertEnvelope(long oid, byte[] envelope);
+
   /**
    * Adds a version whose envelope is intact and whose range already reflects every applied
    * invalidation (I3). The cache may decline it.
    */
   void install(Version version);
+
+  /**
+   * Makes eviction prefer to keep the present and the later versions of {@code oid}, until {@link
+   * #ageRetention} has been called seven times.
+   */
+  void retainObject(long oid);
+
+  void ageRetention();
+
+  /** Returns the space that retained objects may take. */
+  long getRetentionBytes();
 
   /** Closes at {@code tid} each open entry of {@code oid} that starts below {@code tid}. */
   void invalidate(long oid, long tid);

@@ -105,7 +105,10 @@ final class RangeIndex {
       IndexEntry entry = current.readSlot(slot);
       if (entry != null) {
         sampleCount++;
-        int frequency = entry.isOpen() ? sketch.getFrequency(entry.oid()) : -1;
+        int frequency =
+            entry.isOpen()
+                ? sketch.getFrequency(entry.oid()) + sketch.getRetentionLevel(entry.oid())
+                : -1;
         if (frequency < victimFrequency) {
           victimFrequency = frequency;
           victimSlot = slot;

@@ -28,6 +28,7 @@ final class RecordStore implements AutoCloseable {
   private final TailReader mainTailReader;
   private final RangeIndex index;
   private final AdmissionPolicy policy;
+  private final RecordForms forms;
   private long evictionCount;
 
   RecordStore(
@@ -41,12 +42,17 @@ final class RecordStore implements AutoCloseable {
     this.index = index;
     mainTailReader = new TailReader(mainLog, background);
     policy = new AdmissionPolicy(sketch, mainLog.getCapacityBytes(), mainLog.isFullyBuffered());
+    forms = new RecordForms(policy);
     mainTailReader.requestReadAhead();
   }
 
   /** Any thread. */
   RecordLog getLog(IndexEntry entry) {
     return entry.getLogId() == MAIN_ID ? mainLog : probationLog;
+  }
+
+  long getRetentionBytes() {
+    return policy.getRetentionBytes();
   }
 
   long getUsedBytes() {
@@ -64,10 +70,13 @@ final class RecordStore implements AutoCloseable {
     return evictionCount;
   }
 
+  byte[] convertEnvelope(long oid, byte[] envelope) {
+    return forms.convertReceived(oid, envelope);
+  }
+
   /** Returns the new record's location, or {@link RecordLog#NO_ADDRESS} if it is declined. */
   long add(long oid, long startTid, byte[] envelope) {
-    RecordHeader header =
-        new RecordHeader(oid, startTid, envelope.length, Envelope.getChecksum(envelope));
+    RecordHeader header = createHeader(oid, startTid, envelope);
     MemorySegment bytes = MemorySegment.ofArray(envelope);
     int recordBytes = header.getRecordBytes();
     boolean fitsProbation = recordBytes <= probationLog.getMaxRecordBytes();
@@ -146,11 +155,10 @@ final class RecordStore implements AutoCloseable {
     IndexEntry entry = findEntry(header, address + MAIN_ID);
     long newLocation = RecordLog.NO_ADDRESS;
     if (entry != null && entry.isOpen() && policy.isValuable(header)) {
-      newLocation = mainLog.append(header, getEnvelope(header, bytes));
+      newLocation = keepTailRecord(header, getEnvelope(header, bytes));
       if (newLocation == RecordLog.NO_ADDRESS) {
         return false;
       }
-      policy.recordKept(header.getRecordBytes());
     } else {
       policy.recordReclaimed(header.getRecordBytes());
     }
@@ -159,6 +167,31 @@ final class RecordStore implements AutoCloseable {
     }
     mainLog.releaseBytes(header.getRecordBytes());
     return true;
+  }
+
+  /** Appends the main log's tail record again, in the form that now suits it. */
+  private long keepTailRecord(RecordHeader header, MemorySegment envelope) {
+    RecordHeader keptHeader = header;
+    MemorySegment keptEnvelope = envelope;
+    byte[] converted = forms.convertKept(header, envelope);
+    if (converted != null) {
+      RecordHeader convertedHeader = createHeader(header.oid(), header.startTid(), converted);
+      int recordBytes = convertedHeader.getRecordBytes();
+      if (recordBytes <= header.getRecordBytes()
+          || (recordBytes <= mainLog.getMaxRecordBytes() && mainLog.hasSpace(recordBytes))) {
+        keptHeader = convertedHeader;
+        keptEnvelope = MemorySegment.ofArray(converted);
+      }
+    }
+    long address = mainLog.append(keptHeader, keptEnvelope);
+    if (address != RecordLog.NO_ADDRESS) {
+      policy.recordKept(keptHeader.getRecordBytes());
+    }
+    return address;
+  }
+
+  private static RecordHeader createHeader(long oid, long startTid, byte[] envelope) {
+    return new RecordHeader(oid, startTid, envelope.length, Envelope.getChecksum(envelope));
   }
 
   /** Returns the entry that refers to the record at {@code location}, if one still does. */

@@ -4,6 +4,7 @@ import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.commit.OutcomeQuery;
+import dev.tidemark.client.read.LoadOperation;
 import dev.tidemark.client.read.SnapshotChoice;
 import dev.tidemark.client.read.TidCheck;
 import dev.tidemark.client.session.Call;
@@ -67,7 +68,9 @@ public final class ClientCore {
       RandomGenerator random,
       ObjectCache cache,
       SessionObserver observer) {
-    session = new Session(options, scheduler, connector, random, cache, observer);
+    session =
+        new Session(
+            options, scheduler, connector, random, cache, observer, LoadOperation::createPreload);
     retryBudget = new RetryBudget(session.counters.commits::sum, session::getNanos);
     session.execute(session::start);
   }
@@ -254,6 +257,8 @@ public final class ClientCore {
         counters.reconnections.sum(),
         counters.crossedReplies.sum(),
         counters.invalidatedOids.sum(),
+        counters.pushedVersions.sum(),
+        counters.preloadedVersions.sum(),
         counters.cacheResets.sum(),
         counters.cacheFaults.sum(),
         session.cache.getUsage().entryCount(),

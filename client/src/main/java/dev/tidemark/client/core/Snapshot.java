@@ -59,6 +59,7 @@ public sealed class Snapshot permits WritableSnapshot {
   final Session session;
   final SnapshotPoint point;
   private final SnapshotPins.Pin pin;
+  private final ReadSample reads = new ReadSample();
   private @Nullable FetchedVersions fetched;
   private @Nullable FetchedPages fetchedPages;
   private boolean cacheAdmission = true;
@@ -134,7 +135,7 @@ public sealed class Snapshot permits WritableSnapshot {
       }
       startTid = version.startTid();
     }
-    recordHit(oid, startTid);
+    recordHit(oid, startTid, false);
     return startTid;
   }
 
@@ -145,7 +146,7 @@ public sealed class Snapshot permits WritableSnapshot {
         isServing() && findOwnWrite(oid) == null ? session.cache.pin(oid, point.tid()) : null;
     if (pinned != null) {
       try {
-        recordHit(oid, pinned.getStartTid());
+        recordHit(oid, pinned.getStartTid(), false);
       } catch (TidemarkException e) {
         pinned.close();
         throw e;
@@ -192,10 +193,11 @@ public sealed class Snapshot permits WritableSnapshot {
         versions[index] =
             new Version(oid, ObjectVersion.UNCOMMITTED, Version.OPEN, write.envelope());
       } else if (cached != null) {
-        recordHit(oid, cached.startTid());
+        recordHit(oid, cached.startTid(), oids.length > 1);
         versions[index] = limit.admitVersion(cached);
       } else {
         missCount++;
+        sampleRead(oid, true, oids.length > 1);
       }
     }
     if (missCount == 0) {
@@ -380,7 +382,15 @@ public sealed class Snapshot permits WritableSnapshot {
     if (!closed) {
       closed = true;
       session.pins.remove(pin);
+      if (hasWrites()) {
+        reads.omitObjects(oid -> findOwnWrite(oid) != null);
+      }
+      reads.reportReads(session.readReporter);
     }
+  }
+
+  boolean hasWrites() {
+    return false;
   }
 
   @Nullable Write findOwnWrite(long oid) {
@@ -403,8 +413,15 @@ public sealed class Snapshot permits WritableSnapshot {
     }
   }
 
-  private void recordHit(long oid, long startTid) {
+  private void sampleRead(long oid, boolean missed, boolean inBatch) {
+    if (cacheAdmission) {
+      reads.addRead(oid, missed, inBatch);
+    }
+  }
+
+  private void recordHit(long oid, long startTid, boolean inBatch) {
     point.generation().checkCurrent();
+    sampleRead(oid, false, inBatch);
     (fetched != null && fetched.markRead(oid) ? session.counters.misses : session.counters.hits)
         .increment();
     if (recordingReads) {

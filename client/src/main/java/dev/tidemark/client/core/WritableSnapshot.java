@@ -445,7 +445,8 @@ public final class WritableSnapshot extends Snapshot {
         : new Write(write.oid(), write.readTid(), Compression.compress(envelope));
   }
 
-  private boolean hasWrites() {
+  @Override
+  boolean hasWrites() {
     return !writes.isEmpty() || maps.hasWrites();
   }
 

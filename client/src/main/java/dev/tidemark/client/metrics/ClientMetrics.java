@@ -39,6 +39,8 @@ public final class ClientMetrics implements MeterBinder {
     bindCounter(registry, "reconnections", ClientStatistics::reconnectionCount);
     bindCounter(registry, "crossed.replies", ClientStatistics::crossedReplyCount);
     bindCounter(registry, "invalidated.oids", ClientStatistics::invalidatedOidCount);
+    bindCounter(registry, "pushed.versions", ClientStatistics::pushedCount);
+    bindCounter(registry, "preloaded.versions", ClientStatistics::preloadedCount);
     Gauge.builder(PREFIX + "serving", client, sample(statistics -> statistics.serving() ? 1 : 0))
         .tags(tags)
         .register(registry);

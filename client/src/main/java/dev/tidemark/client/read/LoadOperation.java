@@ -49,6 +49,11 @@ public final class LoadOperation extends ReadOperation<Version[]> {
     return operation.limitBytes(new ByteLimit(0));
   }
 
+  /** Like {@link #createPrefetch}, but its result shows the sizes of a few small objects. */
+  public static LoadOperation createPreload(Session session, SnapshotPoint point, long[] oids) {
+    return createPrefetch(session, point, oids).limitBytes(new ByteLimit(2 << 20));
+  }
+
   boolean isAdmittedToCache() {
     return cacheAdmission;
   }

@@ -139,7 +139,7 @@ final class LoadRequest implements Link.ReplyHandler {
             fill.oid,
             received.startTid(),
             received.isCacheable() ? Math.min(invalidationTid, received.endTid()) : snapshotTid + 1,
-            envelope == null ? null : expandEnvelope(envelope));
+            envelope == null ? null : convertEnvelope(fill.oid, envelope));
     link.fills.unregister(fill);
     answeredCount++;
     Waiter waiters = fill.waiters;
@@ -156,9 +156,9 @@ final class LoadRequest implements Link.ReplyHandler {
   }
 
   /** A scan has many loads in flight; expanding them here, one at a time, bounds its memory. */
-  private byte[] expandEnvelope(byte[] envelope) {
+  private byte[] convertEnvelope(long oid, byte[] envelope) {
     return owner.isAdmittedToCache()
-        ? Compression.expandIfSmall(envelope)
+        ? session.cache.convertEnvelope(oid, envelope)
         : Compression.expand(envelope);
   }
 

@@ -14,6 +14,8 @@ public final class Counters {
   public final LongAdder reconnections = new LongAdder();
   public final LongAdder crossedReplies = new LongAdder();
   public final LongAdder invalidatedOids = new LongAdder();
+  public final LongAdder pushedVersions = new LongAdder();
+  public final LongAdder preloadedVersions = new LongAdder();
   public final LongAdder cacheResets = new LongAdder();
   public final LongAdder cacheFaults = new LongAdder();
 }

@@ -298,8 +298,14 @@ public final class LinkManager {
         timeoutFactors.put(link.address, Math.min(timeoutFactor + 1, MAX_TIMEOUT_FACTOR));
       }
       disconnect(link, failure);
-    } else if (heartbeat.isPingDue(nowNanos, link.hasRequestInFlight())) {
+      return;
+    }
+    boolean pingDue = heartbeat.isPingDue(nowNanos, link.hasRequestInFlight());
+    if (pingDue) {
       sendPing(link);
+    }
+    if (state instanceof Serving) {
+      session.preloader.onTick(link, nowNanos, pingDue);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.client.session;
 
 import dev.tidemark.client.session.SessionState.CatchingUp;
+import dev.tidemark.client.session.SessionState.Serving;
 import dev.tidemark.client.session.SessionState.Verifying;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
@@ -84,6 +85,12 @@ final class MessageDispatcher implements ConnectionHandler {
     switch (message) {
       case Invalidations batch when !(state instanceof Verifying) ->
           session.watermark.applyInvalidations(batch, link.fills);
+      case Message.Fetched pushed when state instanceof Serving -> {
+        session.counters.pushedVersions.add(pushed.versions().size());
+        UnnamedVersions.install(session, link, pushed.publishedTid(), pushed.versions());
+      }
+      case Message.PopularOids announcement when state instanceof Serving ->
+          session.preloader.acceptOids(announcement);
       case Pong pong when !(state instanceof Verifying) && session.heartbeat.wasSent(pong) ->
           links.acceptPong(link, pong);
       case ChangeSummary part when state instanceof CatchingUp ->

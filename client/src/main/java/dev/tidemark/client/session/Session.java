@@ -43,6 +43,8 @@ public final class Session {
   public final SnapshotPins pins = new SnapshotPins();
   public final OidPool oidPool = new OidPool();
   public final Operations operations = new Operations(this::getServingLink);
+  public final ReadReporter readReporter = new ReadReporter();
+  final Preloader preloader;
   final HeapErrors heapErrors = new HeapErrors();
   final ParkedThreads parkedCallers = new ParkedThreads();
   public final Watermark watermark;
@@ -73,7 +75,8 @@ public final class Session {
       Connector connector,
       RandomGenerator random,
       ObjectCache cache,
-      SessionObserver observer) {
+      SessionObserver observer,
+      Preloader.LoadFactory preloads) {
     this.options = options;
     this.scheduler = scheduler;
 
@@ -82,6 +85,7 @@ public final class Session {
     this.watermark = new Watermark(cache, observer, counters, oidPool);
     this.heartbeat = new Heartbeat(options.lease(), scheduler.getNanos());
     this.lease = new Lease(scheduler, options.lease());
+    this.preloader = new Preloader(this, preloads);
     this.links = new LinkManager(this, connector);
     this.clientId = random.nextLong();
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.client.session;
 
-import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Version;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -21,7 +20,7 @@ import java.util.function.LongPredicate;
 public final class UnnamedVersions {
   private UnnamedVersions() {}
 
-  /** Returns {@code versions} as they are cached: verified, expanded and with sound ranges. */
+  /** Returns {@code versions} as they are cached: verified, and with sound ranges. */
   public static List<Version> install(
       Session session, Link link, long publishedTid, List<Version> versions) {
     List<Version> accepted = accept(session, publishedTid, versions);
@@ -58,7 +57,7 @@ public final class UnnamedVersions {
               version.oid(),
               version.startTid(),
               endTid,
-              envelope == null ? null : Compression.expandIfSmall(envelope)));
+              envelope == null ? null : session.cache.convertEnvelope(version.oid(), envelope)));
     }
     return accepted;
   }

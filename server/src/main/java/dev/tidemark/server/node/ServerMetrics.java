@@ -152,6 +152,23 @@ final class ServerMetrics implements AutoCloseable {
         "catch.up.bytes",
         "Change log bytes read for lagging clients",
         counters -> counters.catchUpBytes);
+    addCounter(
+        "pushed.versions",
+        "Versions of popular objects sent with their invalidations",
+        counters -> counters.pushedVersions);
+    addCounter("pushed.bytes", "Size of the pushed versions", counters -> counters.pushedBytes);
+    addCounter(
+        "dropped.pushes",
+        "Versions not pushed because of a client's backlog or rate",
+        counters -> counters.droppedPushes);
+    addGauge(
+        "popular.objects",
+        "Objects that are kept current in some clients' caches",
+        _ -> (double) sample.counters().popularObjectCount);
+    addGauge(
+        "popularity.bytes",
+        "Heap of the counts, rankings and versions of popular objects",
+        _ -> (double) sample.counters().popularityBytes);
   }
 
   private void registerFlowControlMeters() {

@@ -29,6 +29,7 @@ import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.server.commit.PrimaryRouter.Origin;
+import dev.tidemark.server.popularity.Subscription;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
@@ -62,6 +63,7 @@ final class ClientSession extends Session {
   private final SessionGroup group;
   private final ClientHandshake handshake;
   private final LoadPredictor predictor;
+  private final Subscription subscription;
   private final long uploaderId;
   private final ChangeRequests changeRequests;
   private final Deque<PendingPing> pings = new ArrayDeque<>();
@@ -78,7 +80,8 @@ final class ClientSession extends Session {
     this.group = group;
     this.uploaderId = context.router().createUploaderId();
     this.handshake = new ClientHandshake(hello, context);
-    this.predictor = new LoadPredictor(context);
+    this.subscription = context.popularity().openSubscription(connection);
+    this.predictor = new LoadPredictor(context, subscription);
     this.changeRequests =
         new ChangeRequests(connection, context.catchUpReader(), reads, requests, this::flushSoon);
     this.lastPingNanos = getNanos();
@@ -117,6 +120,7 @@ final class ClientSession extends Session {
           connection.send(requestId, refusal);
         }
       }
+      case Message.ReadReport report -> subscription.acceptReport(report);
       case ListOids request ->
           requests.addRead(requestId, 0, reads.objects(), () -> listOids(request));
       case DescribeObjects request ->
@@ -256,6 +260,7 @@ final class ClientSession extends Session {
             context,
             group.jobs,
             reads.changes(),
+            subscription,
             welcome.position().tid(),
             this::flushStream);
     return cursor;
@@ -332,6 +337,12 @@ final class ClientSession extends Session {
     } else {
       connection.send(requestId, reply);
     }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    super.onClosed(reason);
+    subscription.close();
   }
 
   /** Returns the snapshot that this client pins, or {@code Long.MAX_VALUE}. */

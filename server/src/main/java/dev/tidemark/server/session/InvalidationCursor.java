@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.popularity.Subscription;
 import dev.tidemark.server.session.read.PartSender;
 import dev.tidemark.server.session.read.ReadQueue;
 import dev.tidemark.transport.Connection;
@@ -26,6 +27,7 @@ final class InvalidationCursor {
   private final SessionContext context;
   private final JobQueue jobs;
   private final ReadQueue.Client reads;
+  private final Subscription subscription;
   private final Runnable onProgress;
   private final CatchUpStream catchUp;
   private final PriorityQueue<Deferred> deferred =
@@ -46,12 +48,14 @@ final class InvalidationCursor {
       SessionContext context,
       JobQueue jobs,
       ReadQueue.Client reads,
+      Subscription subscription,
       long startTid,
       Runnable onProgress) {
     this.connection = connection;
     this.context = context;
     this.jobs = jobs;
     this.reads = reads;
+    this.subscription = subscription;
     this.sentTid = startTid;
     this.onProgress = onProgress;
     this.catchUp = new CatchUpStream(connection, context, reads, onProgress);
@@ -157,6 +161,7 @@ final class InvalidationCursor {
       if (batch == null) {
         catchUp.requestRead(sentTid, summariesAllowed);
       } else {
+        subscription.pushVersions(batch);
         sendMessage(
             batch, context.catchUpReader().divideIfLarge(batch, connection.getFrameBytes(), false));
       }

@@ -3,6 +3,8 @@ package dev.tidemark.server.session;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.popularity.Subscription;
+import dev.tidemark.server.popularity.SuccessorTable;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds to one connection's load the objects that other transactions loaded after the same miss.
+ * Adds to one connection's load the objects that other transactions read after the same object.
  * Application servers render the same pages, so a chain of dependent misses in one is a chain in
  * the next, although the server cannot read the objects (journal/fewer-misses.md). The connection's
  * scheduler owns it.
@@ -21,40 +23,29 @@ final class LoadPredictor {
   /** Below the size at which a message is sent in chunks, and the reply would overtake it. */
   private static final int MAX_BYTES = 48 << 10;
 
-  /** A successor that was sent is not asked for, so every so often it is withheld as a test. */
-  private static final int TEST_INTERVAL = 16;
-
   /** How many loads get no prediction after the client has asked for an object that it was sent. */
   private static final int PAUSE_LOADS = 64;
 
   private final SessionContext context;
-  private long lastSnapshotTid;
-  private long lastOid = SuccessorTable.NONE;
+  private final Subscription subscription;
   private long lastPredictedOid = SuccessorTable.NONE;
-  private int predictionCount;
   private int pausedLoadCount;
 
-  LoadPredictor(SessionContext context) {
+  LoadPredictor(SessionContext context, Subscription subscription) {
     this.context = context;
+    this.subscription = subscription;
   }
 
-  /** Learns from a valid {@code load}, and returns what to send before its reply, if anything. */
+  /** Returns what to send before the reply to a valid {@code load}, if anything. */
   @Nullable Fetched predictVersions(Load load) {
-    long oid = load.oids().length == 1 ? load.oids()[0] : SuccessorTable.NONE;
-    // Loads at one snapshot usually belong to one transaction.
-    long previousOid = load.snapshotTid() == lastSnapshotTid ? lastOid : SuccessorTable.NONE;
-    long predictedOid = lastPredictedOid;
-    lastSnapshotTid = load.snapshotTid();
-    lastOid = oid;
-    lastPredictedOid = SuccessorTable.NONE;
-    if (oid == SuccessorTable.NONE) {
+    if (load.oids().length != 1) {
       return null;
     }
-    if (oid == predictedOid) {
+    long oid = load.oids()[0];
+    if (oid == lastPredictedOid) {
       pausedLoadCount = PAUSE_LOADS; // For example a scan, which bypasses the cache.
-    } else if (previousOid != SuccessorTable.NONE && previousOid != oid) {
-      context.successors().recordSuccessor(previousOid, oid);
     }
+    lastPredictedOid = SuccessorTable.NONE;
     if (pausedLoadCount > 0) {
       pausedLoadCount--;
       return null;
@@ -88,14 +79,13 @@ final class LoadPredictor {
       return null;
     }
     lastPredictedOid = versions.getFirst().oid();
-    lastOid = versions.getLast().oid();
     context.counters().loads.add(versions.size());
     return new Fetched(publishedTid, versions);
   }
 
   private long findNextOid(long oid) {
-    long successorOid = context.successors().findSuccessor(oid);
-    return successorOid != SuccessorTable.NONE && ++predictionCount % TEST_INTERVAL == 0
+    long successorOid = context.popularity().getSuccessors().findSuccessor(oid);
+    return successorOid == SuccessorTable.NONE || subscription.containsObject(successorOid)
         ? SuccessorTable.NONE
         : successorOid;
   }

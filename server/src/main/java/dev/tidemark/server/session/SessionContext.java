@@ -9,6 +9,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.popularity.PopularityTracker;
 import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
@@ -30,7 +31,7 @@ public record SessionContext(
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
-    SuccessorTable successors,
+    PopularityTracker popularity,
     LongSupplier claimedOid,
     AtomicInteger clientCount,
     ServerCounters counters) {

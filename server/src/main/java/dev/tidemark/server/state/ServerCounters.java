@@ -14,5 +14,12 @@ public final class ServerCounters {
   public final LongAdder cacheFaults = new LongAdder();
   public final LongAdder damagedRecords = new LongAdder();
   public final LongAdder catchUpBytes = new LongAdder();
+  public final LongAdder pushedVersions = new LongAdder();
+  public final LongAdder pushedBytes = new LongAdder();
+  public final LongAdder droppedPushes = new LongAdder();
   public final AdmissionStatistics admission = new AdmissionStatistics();
+
+  // The state after the latest ranking of popular objects.
+  public volatile long popularObjectCount;
+  public volatile long popularityBytes;
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.base.HeapShare;
+import dev.tidemark.protocol.Message.ReadReport;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.popularity.SuccessorTable;
 import dev.tidemark.server.state.ChangeTail;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -26,16 +28,18 @@ class HeapTotalTest {
   @Test
   void fullSuccessorTableFitsAndDistinguishesTheHighestOid() {
     SuccessorTable table = new SuccessorTable(HEAP_BYTES);
+    long[] reads = {0, 1 | ReadReport.MISS_FLAG};
     long tableBytes =
         measureAllocatedBytes(
             () -> {
               for (long oid = 0; oid < 1 << 23; oid += 256) {
-                table.recordSuccessor(oid, 1);
+                reads[0] = oid;
+                table.recordReads(reads);
               }
             });
     long highestOid = (1L << 40) - 1;
     for (int count = 0; count < 3; count++) {
-      table.recordSuccessor(highestOid, 7);
+      table.recordReads(new long[] {highestOid, 7 | ReadReport.MISS_FLAG});
     }
 
     assertFits(HeapShare.SUCCESSORS, tableBytes);

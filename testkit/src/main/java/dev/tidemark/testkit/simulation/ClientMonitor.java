@@ -14,7 +14,9 @@ import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
+import dev.tidemark.protocol.Message.PopularOids;
 import dev.tidemark.protocol.Message.QueryOutcome;
+import dev.tidemark.protocol.Message.ReadReport;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.Version;
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  * its snapshots must include (P3, P6) and which history it is attached to.
  */
 final class ClientMonitor implements Connector, SessionObserver {
+  private static final double DELAYED_PUSH_PROBABILITY = 0.3;
+
+  /** The simulated caches are too small for any tier. With this they also overflow with hints. */
+  private static final long REPORTED_RETENTION_BYTES = 1 << 20;
+
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
@@ -97,7 +104,7 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   @Override
   public Connection connect(String address, Scheduler scheduler, ConnectionHandler handler) {
-    Tap tap = new Tap(handler, cluster.getHistory(), address);
+    Tap tap = new Tap(handler, scheduler, cluster.getHistory(), address);
     return new TappedConnection(cluster.network.connect(address, scheduler, tap), tap);
   }
 
@@ -115,6 +122,7 @@ final class ClientMonitor implements Connector, SessionObserver {
 
   private final class Tap extends ForwardingHandler {
     private final ConnectionHandler handler;
+    private final Scheduler scheduler;
     private final TrueHistory serverHistory;
     private final String address;
     private final boolean toStrayServer;
@@ -126,7 +134,10 @@ final class ClientMonitor implements Connector, SessionObserver {
 
     private long lastLoadId;
 
-    Tap(ConnectionHandler handler, TrueHistory serverHistory, String address) {
+    private long streamTid;
+
+    Tap(ConnectionHandler handler, Scheduler scheduler, TrueHistory serverHistory, String address) {
+      this.scheduler = scheduler;
       this.address = address;
       toStrayServer = address.equals(StrayServer.ADDRESS);
       this.handler = handler;
@@ -155,6 +166,12 @@ final class ClientMonitor implements Connector, SessionObserver {
     @Override
     public void onMessage(long requestId, Message message) {
       switch (message) {
+        case Fetched push when requestId == 0 -> {
+          acceptPush(push);
+          return;
+        }
+        case PopularOids _ -> simulator.count(Coverage.ANNOUNCED_OIDS);
+        case Invalidations batch -> streamTid = batch.lastTid();
         case Fetched _ when requestId == lastLoadId -> simulator.count(Coverage.PREDICTED_LOAD);
         case Welcome _ when toStrayServer -> {}
         case Welcome _ when !pinged -> simulator.count(Coverage.REBALANCE);
@@ -183,6 +200,28 @@ final class ClientMonitor implements Connector, SessionObserver {
         default -> {}
       }
       handler.onMessage(requestId, message);
+    }
+
+    /** The bulk lane may be any amount behind, so some pushes are held back further. */
+    private void acceptPush(Fetched push) {
+      if (simulator.random.isHit(DELAYED_PUSH_PROBABILITY)) {
+        scheduler.schedule(simulator.random.nextDurationNanos(1, 500), () -> deliverPush(push));
+      } else {
+        deliverPush(push);
+      }
+    }
+
+    private void deliverPush(Fetched push) {
+      if (closed) {
+        return;
+      }
+      simulator.count(Coverage.PUSHED_VERSION, push.versions().size());
+      if (streamTid > push.publishedTid()) {
+        simulator.count(Coverage.OVERTAKEN_PUSH);
+      }
+      long publishedTid = simulator.pushTidIgnored ? Long.MAX_VALUE - 1 : push.publishedTid();
+      handler.onMessage(0, new Fetched(publishedTid, push.versions()));
+      handler.onReadComplete();
     }
 
     private void checkVerdict(Welcome welcome, HistoryPosition position) {
@@ -232,7 +271,16 @@ final class ClientMonitor implements Connector, SessionObserver {
       if (message instanceof Load) {
         tap.lastLoadId = requestId;
       }
-      connection.send(requestId, message);
+      connection.send(
+          requestId,
+          message instanceof ReadReport report
+              ? new ReadReport(
+                  report.oids(),
+                  report.readCount(),
+                  REPORTED_RETENTION_BYTES,
+                  report.preloadedBytes(),
+                  report.preloading())
+              : message);
     }
 
     @Override

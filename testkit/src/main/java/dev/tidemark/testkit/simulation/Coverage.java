@@ -29,6 +29,10 @@ public enum Coverage {
   FETCHED_PATH,
   FETCHED_REFERENCE,
   PREDICTED_LOAD,
+  ANNOUNCED_OIDS,
+  PUSHED_VERSION,
+  /** A push arrived after the invalidations that it was sent before. */
+  OVERTAKEN_PUSH,
   LOADED_UNCACHED_NODE,
   CONCURRENT_MAP_COMMIT,
   KEY_CONFLICT,

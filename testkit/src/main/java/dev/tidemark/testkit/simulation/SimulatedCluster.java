@@ -225,7 +225,7 @@ final class SimulatedCluster {
     long tid = history.getLastTid();
     for (SimulatedServer server : listInstalledServers()) {
       for (long oid : history.getOids()) {
-        history.checkStoredVersion(
+        history.checkRead(
             "the store of " + server.name,
             oid,
             tid,

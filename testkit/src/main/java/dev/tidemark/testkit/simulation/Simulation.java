@@ -54,6 +54,13 @@ public final class Simulation {
     return run(seed, simulator);
   }
 
+  /** Runs {@code seed} with {@link Simulator#pushTidIgnored}. */
+  static Result runWithIgnoredPushTid(long seed) {
+    Simulator simulator = new Simulator(seed, null);
+    simulator.pushTidIgnored = true;
+    return run(seed, simulator);
+  }
+
   private static Result run(long seed, Simulator simulator) {
     simulator.trace(simulator.scenario::toString);
     SimulatedCluster cluster = new SimulatedCluster(simulator);

@@ -37,6 +37,9 @@ final class Simulator {
   /** Whether uploads go through a {@link DeadlockingSink}. */
   boolean deadlockPlanted;
 
+  /** A planted defect: clients install each push as if no invalidation had overtaken it. */
+  boolean pushTidIgnored;
+
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final long[] coverageCounts = new long[Coverage.values().length];

@@ -186,7 +186,7 @@ final class TrueHistory {
     simulator.check(
         version.oid() == oid
             && version.startTid() == expectedTid
-            && Arrays.equals(version.envelope(), expectedEnvelope),
+            && Arrays.equals(expandEnvelope(version.envelope()), expectedEnvelope),
         () ->
             "P2: %s read %s for object %s at snapshot %s; expected the version of TID %s"
                 .formatted(reader, Traces.describeValue(version), oid, snapshotTid, expectedTid));
@@ -194,16 +194,6 @@ final class TrueHistory {
 
   private static byte @Nullable [] expandEnvelope(byte @Nullable [] envelope) {
     return envelope == null ? null : Compression.expand(envelope);
-  }
-
-  /** Checks a version as a server stores it, which may be compressed. */
-  void checkStoredVersion(String reader, long oid, long snapshotTid, Version stored) {
-    checkRead(
-        reader,
-        oid,
-        snapshotTid,
-        new Version(
-            stored.oid(), stored.startTid(), stored.endTid(), expandEnvelope(stored.envelope())));
   }
 
   /**

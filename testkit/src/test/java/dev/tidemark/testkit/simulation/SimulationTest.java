@@ -74,6 +74,17 @@ class SimulationTest {
   }
 
   @Test
+  void pushInstalledWithoutItsPublishedTidIsFound() {
+    Optional<AssertionError> violation =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> Simulation.runWithIgnoredPushTid(seed).violation())
+            .filter(Objects::nonNull)
+            .findFirst();
+
+    assertThat(violation.orElseThrow().getMessage()).matches("(?s)(I1|P2): .*");
+  }
+
+  @Test
   void sameSeedRepeatsItsTrace() {
     for (long seed = 0; seed < 10; seed++) {
       List<String> firstTrace = new ArrayList<>();

@@ -1,0 +1,8 @@
+package dev.tidemark.server.popularity;
+
+/** The tiers in {@code tierMask} of one group's ranking. */
+record Selection(int groupIndex, Ranking ranking, int tierMask) {
+  boolean containsObject(long oid) {
+    return (ranking.findTierBit(oid) & tierMask) != 0;
+  }
+}
