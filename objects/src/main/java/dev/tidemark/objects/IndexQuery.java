@@ -13,6 +13,7 @@ import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -229,7 +230,7 @@ public final class IndexQuery<T, K, V> {
 
   /** Returns the first member. */
   public Optional<Member<T>> findFirst() {
-    List<TreeEntry> entries = limit(1).readEntries(1);
+    List<TreeEntry> entries = readEntries(1, Math.min(limit, 1));
     return entries.isEmpty() ? Optional.empty() : Optional.of(loadMember(entries.getFirst()));
   }
 
@@ -237,7 +238,7 @@ public final class IndexQuery<T, K, V> {
    * Returns the entries lazily, without loading members. It is valid while the snapshot is open.
    */
   public Stream<IndexEntry<T, K>> streamEntries() {
-    return EntryStreams.streamCursor(openCursor(0))
+    return EntryStreams.streamCursor(openCursor(0, limit))
         .limit(limit)
         .map(entry -> new IndexEntry<>(index, entry));
   }
@@ -248,12 +249,12 @@ public final class IndexQuery<T, K, V> {
 
   /** Returns the members' values. Those that are not cached are loaded together. */
   public List<T> listValues() {
-    return loadValues(readEntries(1));
+    return loadValues(readEntries(1, limit));
   }
 
   /** Like {@link #listValues}, with each member's reference. */
   public List<Member<T>> listMembers() {
-    List<TreeEntry> entries = readEntries(1);
+    List<TreeEntry> entries = readEntries(1, limit);
     Iterator<T> values = loadValues(entries).iterator();
     return listReferences(entries).stream()
         .map(reference -> new Member<>(reference, values.next()))
@@ -267,16 +268,17 @@ public final class IndexQuery<T, K, V> {
     if (codec == null) {
       throw new IllegalStateException("The index " + index.name + " includes no value");
     }
-    List<TreeEntry> entries = readEntries(0);
-    long[] oids =
-        entries.stream()
-            .filter(entry -> entry.value().length == 0)
-            .mapToLong(this::readOid)
-            .toArray();
+    List<TreeEntry> entries = readEntries(0, limit);
+    LongArrayList oids = new LongArrayList(0);
+    for (TreeEntry entry : entries) {
+      if (entry.value().length == 0) {
+        oids.add(readOid(entry));
+      }
+    }
     Iterator<ObjectVersion> members =
-        oids.length == 0
+        oids.isEmpty()
             ? Collections.emptyIterator()
-            : snapshot.unwrap().loadVersions(oids).iterator();
+            : snapshot.unwrap().loadVersions(oids.toLongArray()).iterator();
     List<V> values = new ArrayList<>(entries.size());
     for (TreeEntry entry : entries) {
       byte[] value =
@@ -352,13 +354,13 @@ public final class IndexQuery<T, K, V> {
             snapshot.openMap(joined.stored.getHandle()),
             ALL_SUFFIXES,
             joined.descending,
-            joined.createHint(0)));
+            joined.createHint(0, joined.limit)));
     return query;
   }
 
-  private FetchHint createHint(int referenceDepth) {
+  private FetchHint createHint(int referenceDepth, int maxCount) {
     return new FetchHint(
-        limit == Integer.MAX_VALUE ? 0 : limit,
+        maxCount == Integer.MAX_VALUE ? 0 : maxCount,
         Math.max(referenceDepth, fetchDepth),
         index.definition.kind() == Kind.MULTI_VALUED ? index.joinFields.memberField : null,
         joins);
@@ -369,17 +371,15 @@ public final class IndexQuery<T, K, V> {
     return new Member<>(reference, owner.castMember(snapshot.get(reference)));
   }
 
-  private List<TreeEntry> readEntries(int referenceDepth) {
-    EntryCursor cursor = openCursor(referenceDepth);
-    List<TreeEntry> entries = new ArrayList<>();
-    while (entries.size() < limit) {
-      TreeEntry entry = cursor.readNext();
-      if (entry == null) {
-        break;
+  private List<TreeEntry> readEntries(int referenceDepth, int maxCount) {
+    try (var _ = snapshot.enterCall()) {
+      EntryCursor cursor = openCursor(referenceDepth, maxCount);
+      List<TreeEntry> entries = new ArrayList<>();
+      for (TreeEntry entry; entries.size() < maxCount && (entry = cursor.readNext()) != null; ) {
+        entries.add(entry);
       }
-      entries.add(entry);
+      return entries;
     }
-    return entries;
   }
 
   private List<T> loadValues(List<TreeEntry> entries) {
@@ -410,18 +410,18 @@ public final class IndexQuery<T, K, V> {
     return references;
   }
 
-  private EntryCursor openCursor(int referenceDepth) {
+  private EntryCursor openCursor(int referenceDepth, int maxCount) {
     if (intersection != null && lastEntry != null && !interval.contains(lastEntry.stored.key())) {
       throw new IllegalArgumentException(
           "after needs an entry of the first key of withBothKeys, but got " + lastEntry);
     }
     KeyInterval remaining =
         interval.intersect(descending ? descendingRemainder : ascendingRemainder);
-    if (limit == 0 || remaining.isEmpty()) {
+    if (maxCount == 0 || remaining.isEmpty()) {
       return () -> null;
     }
     MapReader map = snapshot.openMap(stored.getHandle());
-    FetchHint hint = createHint(referenceDepth);
+    FetchHint hint = createHint(referenceDepth, maxCount);
     if (intersection == null) {
       return map.openCursor(remaining, descending, hint);
     }

@@ -126,7 +126,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   /** Returns the objects in the order of {@code references}. All misses share one round trip. */
   @SuppressWarnings("unchecked")
   public <T> List<T> getAll(Collection<Ref<T>> references) {
-    long[] oids = references.stream().mapToLong(Ref::oid).toArray();
+    long[] oids = listOids(references);
     @Nullable Decoded[] decodedObjects = findAllDecoded(oids);
     List<T> values = new ArrayList<>(oids.length);
     for (int index = 0; index < oids.length; index++) {
@@ -137,7 +137,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   /** Starts to load the uncached objects, and returns without waiting. */
   public ObjectSnapshot prefetch(Collection<? extends Ref<?>> references) {
-    transaction.prefetch(references.stream().mapToLong(Ref::oid).toArray());
+    transaction.prefetch(listOids(references));
     return this;
   }
 
@@ -305,6 +305,14 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     return recent != null && recent.oid() == oid && recent.startTid() == startTid
         ? recent
         : database.decodedCache.find(generation, oid, startTid);
+  }
+
+  private static long[] listOids(Collection<? extends Ref<?>> references) {
+    LongArrayList oids = new LongArrayList(references.size());
+    for (Ref<?> reference : references) {
+      oids.add(reference.oid());
+    }
+    return oids.toLongArray();
   }
 
   private static int getRecentIndex(long oid) {

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapReader;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
@@ -53,8 +54,11 @@ public final class ObjectTransaction extends ObjectSnapshot {
   /** Returns the number of writes of objects and of map entries so far. */
   public int getWriteCount() {
     try (var _ = enterCall()) {
-      return writeCount
-          + maps.values().stream().mapToInt(map -> ((MapWriter) map).getWriteCount()).sum();
+      int count = writeCount;
+      for (MapReader map : maps.values()) {
+        count += ((MapWriter) map).getWriteCount();
+      }
+      return count;
     }
   }
 

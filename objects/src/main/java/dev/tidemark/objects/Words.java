@@ -40,6 +40,11 @@ public final class Words implements Iterable<String> {
 
   private static final int ESTIMATED_WORD_CHARS = 6;
   private static final int ASCII_END = 0x80;
+  private static final int LOWER_CASE_BIT = 0x20;
+  private static final int NON_ASCII = ASCII_END | LOWER_CASE_BIT;
+
+  /** Each search may read the whole text, so more keys are compared with each word instead. */
+  private static final int MAX_SEARCHED_KEYS = 32;
 
   /** The lower case of each ASCII letter and digit, and 0 for a separator. */
   private static final byte[] ASCII_KEYS = createAsciiKeys();
@@ -89,30 +94,68 @@ public final class Words implements Iterable<String> {
 
   /**
    * Removes from {@code keys} those of the words within {@code bounds}, which has the start and the
-   * end of parts that divide no word. A short ASCII word needs no string unless its hash matches.
+   * end of parts that divide no word.
    */
   void removeOccurringKeys(Set<String> keys, IntList bounds) {
-    long[] hashBits = new long[Long.SIZE];
-    for (String key : keys) {
-      hashBits[(key.hashCode() >>> 6) % Long.SIZE] |= 1L << key.hashCode();
-    }
-    Consumer<String> keyRemover = keys::remove;
-    for (int index = 0; index < bounds.size(); index += 2) {
-      int partEnd = bounds.getInt(index + 1);
-      for (int start = bounds.getInt(index); start < partEnd && !keys.isEmpty(); ) {
-        int hash = 0;
-        int end = start;
-        char unit = 0;
-        while (end < partEnd && (unit = text.charAt(end)) < ASCII_END && ASCII_KEYS[unit] != 0) {
-          hash = 31 * hash + ASCII_KEYS[unit]; // As in String.hashCode.
-          end++;
-        }
-        boolean mayMatch =
-            unit >= ASCII_END
-                || end - start > MAX_PREFIX_CHARS
-                || (hashBits[(hash >>> 6) % Long.SIZE] & (1L << hash)) != 0;
-        start = mayMatch ? splitRun(start, keyRemover) : end + 1;
+    // String.indexOf is vectorized, and so far faster than a loop that finds each word.
+    String folded = keys.isEmpty() || keys.size() > MAX_SEARCHED_KEYS ? null : foldAscii();
+    for (int index = 0; index < bounds.size() && !keys.isEmpty(); index += 2) {
+      int start = bounds.getInt(index);
+      int end = bounds.getInt(index + 1);
+      if (folded == null) {
+        removeKeysOfPart(keys, start, end);
+        continue;
       }
+      removeKeysOfNonAsciiWords(keys, folded, start, end);
+      for (String key : keys.toArray(String[]::new)) {
+        removeKeyOfAsciiWord(keys, key, folded, start, end);
+      }
+    }
+  }
+
+  /** Returns the text with ASCII letters in lower case, and {@link #NON_ASCII} for other units. */
+  private String foldAscii() {
+    byte[] folded = new byte[text.length()];
+    for (int index = 0; index < folded.length; index++) {
+      folded[index] = (byte) (Math.min(text.charAt(index), ASCII_END) | LOWER_CASE_BIT);
+    }
+    return new String(folded, StandardCharsets.ISO_8859_1);
+  }
+
+  private void removeKeysOfNonAsciiWords(Set<String> keys, String folded, int start, int end) {
+    for (int offset = start; (offset = folded.indexOf(NON_ASCII, offset, end)) >= 0; ) {
+      int wordStart = offset;
+      while (wordStart > start && !isAsciiSeparator(text.charAt(wordStart - 1))) {
+        wordStart--;
+      }
+      while (offset < end && !isAsciiSeparator(text.charAt(offset))) {
+        offset++;
+      }
+      removeKeysOfPart(keys, wordStart, offset);
+    }
+  }
+
+  private void removeKeyOfAsciiWord(
+      Set<String> keys, String key, String folded, int start, int end) {
+    boolean isLong = key.length() > MAX_PREFIX_CHARS;
+    String prefix = isLong ? key.substring(0, MAX_PREFIX_CHARS) : key;
+    for (int offset = start;
+        offset < end && (offset = folded.indexOf(prefix, offset, end)) >= 0;
+        offset++) {
+      int prefixEnd = offset + prefix.length();
+      if ((offset == start || isAsciiSeparator(text.charAt(offset - 1)))
+          && (isLong || prefixEnd == end || isAsciiSeparator(text.charAt(prefixEnd)))) {
+        var _ = splitRun(offset, keys::remove);
+        if (!keys.contains(key)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void removeKeysOfPart(Set<String> keys, int start, int end) {
+    for (int offset = start; offset < end; ) {
+      offset = splitRun(offset, keys::remove);
     }
   }
 

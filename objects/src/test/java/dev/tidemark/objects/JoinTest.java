@@ -131,6 +131,13 @@ class JoinTest {
         .isEqualTo(1);
     assertThat(reader.countRequests(snapshot -> reader.renderPage(snapshot, 15)))
         .isEqualTo(cached ? 0 : 1);
+    Ref<Article> article =
+        reader.database.read(
+            snapshot ->
+                reader.articles.find(snapshot, reader.byNumber, 15).orElseThrow().reference());
+    assertThat(reader.countRequests(snapshot -> snapshot.get(article)))
+        .as("an uncached index brings its members past the cache")
+        .isEqualTo(cached ? 0 : 1);
   }
 
   @Test
@@ -275,6 +282,24 @@ class JoinTest {
       unread.commit();
       assertThatThrownBy(read::commit).isInstanceOf(ConflictException.class);
     }
+  }
+
+  @Test
+  void memberWithADanglingReferenceStaysWritableAfterAnUncachedLookup() {
+    Site writer = createSite(false);
+    writer.database.execute(
+        tx ->
+            tx.delete(writer.articles.find(tx, writer.byNumber, 5).orElseThrow().value().author()));
+    Site editor = new Site(name, false);
+
+    Article edited =
+        editor.database.run(
+            tx ->
+                tx.update(
+                    editor.articles.find(tx, editor.byNumber, 5).orElseThrow().reference(),
+                    old -> new Article(5, old.section(), old.time(), "ebb", old.author())));
+
+    assertThat(edited.body()).isEqualTo("ebb");
   }
 
   @Test

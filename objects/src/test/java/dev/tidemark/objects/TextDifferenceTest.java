@@ -41,18 +41,22 @@ class TextDifferenceTest {
           "パッケージ",
           "x".repeat(63),
           "x",
-          "7");
+          "7",
+          "\u0017");
 
   @Test
   void equalsTheDifferenceOfTheSplitTexts() {
     Random random = new Random(1);
     int computedCount = 0;
     for (int round = 0; round < 5000; round++) {
-      String previous = createText(random, random.nextInt(200));
+      String previous = createText(random, random.nextInt(round % 10 == 0 ? 2000 : 200));
       StringBuilder edited = new StringBuilder(previous);
       for (int count = random.nextInt(5); count > 0; count--) {
         int start = random.nextInt(edited.length() + 1);
-        edited.replace(start, start + random.nextInt(12), createText(random, random.nextInt(3)));
+        edited.replace(
+            start,
+            start + random.nextInt(12),
+            createText(random, random.nextInt(round % 10 == 0 ? 60 : 3)));
       }
       String current = edited.toString();
 

@@ -1,7 +1,6 @@
 package dev.tidemark.tree;
 
 import dev.tidemark.base.Varints;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -96,14 +95,27 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
   static TreeEntry read(byte[] data, int offset) {
     int valueStart = offset + HEADER_BYTES + getKeyLength(data, offset);
     int referencesStart = valueStart + getLength(data, offset + 2);
-    long[] oids = NO_OIDS;
-    if (getLength(data, offset + 4) > 0) {
-      LongArrayList list = new LongArrayList(2);
-      visitReferences(data, offset, list::add);
-      oids = list.toLongArray();
-    }
+    int end = referencesStart + getReferencesLength(data, offset);
     return new TreeEntry(
-        readKey(data, offset), Arrays.copyOfRange(data, valueStart, referencesStart), oids);
+        readKey(data, offset),
+        valueStart == referencesStart
+            ? NO_VALUE
+            : Arrays.copyOfRange(data, valueStart, referencesStart),
+        referencesStart == end ? NO_OIDS : readReferences(data, referencesStart, end));
+  }
+
+  private static long[] readReferences(byte[] data, int start, int end) {
+    // Each varint ends with a byte below 0x80. If the last does not, reading it throws.
+    int count = 1;
+    for (int index = start; index < end - 1; index++) {
+      count += data[index] >= 0 ? 1 : 0;
+    }
+    long[] oids = new long[count];
+    ByteBuffer input = ByteBuffer.wrap(data, start, end - start);
+    for (int index = 0; index < count; index++) {
+      oids[index] = Varints.get(input);
+    }
+    return oids;
   }
 
   static byte[] readKey(byte[] data, int offset) {

@@ -233,8 +233,8 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   /** See {@link Snapshot#fetchQuery}. */
-  final @Nullable TreeNode fetchQuery(MapRead read) {
-    return await(snapshot.fetchQuery(read));
+  final @Nullable TreeNode fetchQuery(MapRead read, boolean isMapCached) {
+    return await(snapshot.fetchQuery(read, isMapCached));
   }
 
   /** See {@link Snapshot#preload(IntFunction, List)}. */

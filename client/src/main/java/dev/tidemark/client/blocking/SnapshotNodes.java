@@ -57,8 +57,8 @@ final class SnapshotNodes implements NodeSource {
   }
 
   /** Returns the page that a server answers {@code read} with. */
-  TreeNode fetchPage(MapRead read) {
-    TreeNode page = transaction.fetchQuery(read);
+  TreeNode fetchPage(MapRead read, boolean isMapCached) {
+    TreeNode page = transaction.fetchQuery(read, isMapCached);
     readCount++;
     if (page == null) {
       getNode(read.rootOid()); // Reports an absent root, or one that is no node.

@@ -281,14 +281,16 @@ final class StoredEntries {
   }
 
   private TreeNode fetchPage(MapQuery query, DependentReads dependents) {
-    return nodes.fetchPage(new MapRead(handle.rootOid(), query, MapRead.PAGE, dependents));
+    return nodes.fetchPage(
+        new MapRead(handle.rootOid(), query, MapRead.PAGE, dependents), !handle.uncached());
   }
 
   /** Returns the missing node {@code oid}, and fetches what {@code query} reads below it. */
   private TreeNode fetchNode(long oid, int level, MapQuery query, DependentReads dependents) {
     // A load of a single leaf can share the request of another transaction.
     if (level > 0 || !dependents.isEmpty() || !(query instanceof MapQuery.Keys)) {
-      transaction.fetchQuery(new MapRead(handle.rootOid(), query, level, dependents));
+      transaction.fetchQuery(
+          new MapRead(handle.rootOid(), query, level, dependents), /* isMapCached= */ true);
     }
     return nodes.getNode(oid);
   }

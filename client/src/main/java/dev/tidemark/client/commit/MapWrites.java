@@ -45,8 +45,12 @@ public final class MapWrites {
   }
 
   public boolean hasWrites() {
-    return !changesByRoot.isEmpty()
-        && changesByRoot.values().stream().anyMatch(MapChanges::hasWrites);
+    for (MapChanges changes : changesByRoot.values()) {
+      if (changes.hasWrites()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasChecks() {

@@ -3,11 +3,12 @@ package dev.tidemark.client.commit;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,11 +62,14 @@ public final class ProtectedWrites {
     if (exclusiveOids.isEmpty()) {
       return AddedReferences.NONE;
     }
-    return LongStream.concat(
-            exclusiveOids.longStream().filter(isWrittenObject),
-            mapWrites.stream().mapToLong(Write::oid))
-        .filter(exclusiveOids::contains)
-        .sorted()
-        .toArray();
+    LongList oids = new LongArrayList(exclusiveOids);
+    oids.removeIf(isWrittenObject.negate());
+    for (Write write : mapWrites) {
+      if (exclusiveOids.contains(write.oid())) {
+        oids.add(write.oid());
+      }
+    }
+    oids.sort(null);
+    return oids.toLongArray();
   }
 }

@@ -248,7 +248,7 @@ public sealed class Snapshot permits WritableSnapshot {
     if (ranges.isEmpty() && missingOids.size() < (missingDepth == 0 ? 2 : 1)) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return fetch(missingOids.toLongArray(), missingDepth, ranges)
+    return fetch(missingOids.toLongArray(), missingDepth, ranges, cacheAdmission)
         .thenApply(
             reply -> {
               keepFetched(reply, 0);
@@ -272,10 +272,13 @@ public sealed class Snapshot permits WritableSnapshot {
    * Has a server evaluate {@code read}. Later reads find the versions of the reply, which count as
    * read only then, and the pages of its joins. Returns the query's page; that is null if {@code
    * read} asks for nodes, or if the objects do not form a tree.
+   *
+   * @param isMapCached false if the next such query will bring the same versions again, which
+   *     therefore bypass the cache
    */
-  public final CompletableFuture<@Nullable TreeNode> fetchQuery(MapRead read) {
+  public final CompletableFuture<@Nullable TreeNode> fetchQuery(MapRead read, boolean isMapCached) {
     checkOpen();
-    return fetch(AddedReferences.NONE, 0, List.of(read))
+    return fetch(AddedReferences.NONE, 0, List.of(read), cacheAdmission && isMapCached)
         .thenApply(
             reply -> {
               boolean hasPage = read.isAnsweredByPage() && !reply.pages().isEmpty();
@@ -294,9 +297,10 @@ public sealed class Snapshot permits WritableSnapshot {
     return point.generation().getLeafBudget(rootOid, point.tid());
   }
 
-  private CompletableFuture<Fetched> fetch(long[] oids, int referenceDepth, List<MapRead> reads) {
+  private CompletableFuture<Fetched> fetch(
+      long[] oids, int referenceDepth, List<MapRead> reads, boolean isAdmitted) {
     Fetch request = new Fetch(point.tid(), oids, referenceDepth, MapRead.encodeAll(reads));
-    return session.submit(new FetchOperation(session, point, request, cacheAdmission));
+    return session.submit(new FetchOperation(session, point, request, isAdmitted));
   }
 
   /** Keeps the versions of {@code reply}, and its pages from {@code firstPageIndex}. */
@@ -330,14 +334,19 @@ public sealed class Snapshot permits WritableSnapshot {
 
   private @Nullable Version findLocalVersion(long oid, boolean lookUp) {
     Version version = findFetched(oid);
-    // Only the cache learns where an open range ends.
+    // Only the cache learns where an open range ends, but its index tells whether it has.
+    long watermark = session.watermark.getTid();
     boolean upToDate =
-        version != null && fetched != null && fetched.firstWatermark == session.watermark.getTid();
+        version != null
+            && fetched != null
+            && (fetched.firstWatermark == watermark
+                || (version.endTid() == Version.OPEN
+                    && session.cache.getStartTid(oid, watermark) == version.startTid()));
     Version cached = lookUp && !upToDate ? session.cache.get(oid, point.tid()) : null;
     return cached != null ? cached : version;
   }
 
-  private @Nullable Version findFetched(long oid) {
+  final @Nullable Version findFetched(long oid) {
     return fetched == null ? null : fetched.findVersion(oid);
   }
 

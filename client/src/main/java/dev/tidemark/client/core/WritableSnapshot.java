@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ public final class WritableSnapshot extends Snapshot {
 
   private record GrantedVote(CommitRequest request, HeldVote held) {}
 
-  private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap readTids = new Long2LongOpenHashMap(4);
   private final Long2ObjectOpenHashMap<Write> writes = new Long2ObjectOpenHashMap<>(4);
   private final Long2LongOpenHashMap checkedTids = new Long2LongOpenHashMap(0);
 
@@ -417,25 +416,37 @@ public final class WritableSnapshot extends Snapshot {
   }
 
   /**
-   * Returns the references of the version that {@code write} replaces, if it is cached. The vote
+   * Returns the references of the version that {@code write} replaces, if it is local. The vote
    * names that version's TID, so a stale cache causes a conflict and never hides a new reference.
    */
   private long[] findPreviousReferences(Write write) {
     long oid = write.oid();
-    boolean hasLease = session.findLeasedGeneration() == point.generation();
-    try (PinnedVersion cached = hasLease ? session.cache.pin(oid, point.tid()) : null) {
-      if (cached == null || cached.getEnvelope() == null) {
-        return AddedReferences.NONE;
-      }
-      long readTid = mergeConditions(oid, write.readTid(), checkedTids.get(oid));
-      if (readTid == AS_READ) {
-        recordRead(oid, cached.getStartTid());
-        readTid = readTids.get(oid);
-      }
-      return readTid == cached.getStartTid()
+    if (session.findLeasedGeneration() != point.generation()) {
+      return AddedReferences.NONE;
+    }
+    Version fetched = findFetched(oid);
+    if (fetched != null && fetched.envelope() != null) {
+      return isReplacedVersion(write, fetched.startTid())
+          ? AddedReferences.readReferences(fetched.envelope())
+          : AddedReferences.NONE;
+    }
+    try (PinnedVersion cached = session.cache.pin(oid, point.tid())) {
+      return cached != null
+              && cached.getEnvelope() != null
+              && isReplacedVersion(write, cached.getStartTid())
           ? AddedReferences.readReferences(cached.getEnvelope())
           : AddedReferences.NONE;
     }
+  }
+
+  /** Makes a write of an unread object name {@code startTid}, and returns whether it does. */
+  private boolean isReplacedVersion(Write write, long startTid) {
+    long readTid = mergeConditions(write.oid(), write.readTid(), checkedTids.get(write.oid()));
+    if (readTid == AS_READ) {
+      recordRead(write.oid(), startTid);
+      readTid = readTids.get(write.oid());
+    }
+    return readTid == startTid;
   }
 
   private static Write compress(Write write) {
@@ -466,10 +477,11 @@ public final class WritableSnapshot extends Snapshot {
       }
     }
     checkCommitBytes(sizeBytes);
-    return Stream.concat(objectWrites.stream(), mapWrites.stream())
-        .sorted(Comparator.comparingLong(Write::oid))
-        .map(WritableSnapshot::compress)
-        .toList();
+    List<Write> merged = new ArrayList<>(objectWrites);
+    merged.addAll(mapWrites);
+    merged.sort(Comparator.comparingLong(Write::oid));
+    merged.replaceAll(WritableSnapshot::compress);
+    return merged;
   }
 
   private long[] collectCheckedOids(List<Write> mapWrites) {
@@ -481,8 +493,15 @@ public final class WritableSnapshot extends Snapshot {
       oids.addAll(readTids.keySet());
     }
     // Only a write that replaces an object carries its check. Operations on keys do not.
-    mapWrites.stream().mapToLong(Write::oid).filter(maps::replacesObject).forEach(oids::remove);
-    return oids.longStream().filter(oid -> !writes.containsKey(oid)).sorted().toArray();
+    for (Write write : mapWrites) {
+      if (maps.replacesObject(write.oid())) {
+        oids.remove(write.oid());
+      }
+    }
+    oids.removeIf((long oid) -> writes.containsKey(oid));
+    long[] sortedOids = oids.toLongArray();
+    Arrays.sort(sortedOids);
+    return sortedOids;
   }
 
   /**

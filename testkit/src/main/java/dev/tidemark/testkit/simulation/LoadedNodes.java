@@ -155,7 +155,7 @@ final class LoadedNodes implements NodeSource {
 
   private CompletableFuture<?> fetchPage(MapQuery query) {
     return snapshot
-        .fetchQuery(createRead(query, MapRead.PAGE))
+        .fetchQuery(createRead(query, MapRead.PAGE), !handle.uncached())
         .thenAccept(
             page -> {
               simulator.count(Coverage.MAP_PAGE);
@@ -165,7 +165,7 @@ final class LoadedNodes implements NodeSource {
 
   private CompletableFuture<?> fetchPath(long missingOid, MapQuery query) {
     return snapshot
-        .fetchQuery(createRead(query, Integer.MAX_VALUE))
+        .fetchQuery(createRead(query, Integer.MAX_VALUE), true)
         .thenComposeAsync(
             _ -> {
               if (missingOid != handle.rootOid() && snapshot.isLocal(missingOid)) {
