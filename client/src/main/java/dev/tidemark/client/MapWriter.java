@@ -28,6 +28,13 @@ public interface MapWriter extends MapReader {
    */
   void clear();
 
+  /**
+   * Has the servers store this uncached map, which the transaction has created, as sorted runs
+   * (M9). Its writes then read nothing from the disk, and each read merges several runs. A commit
+   * that gives it a counter or an entry with references is refused.
+   */
+  void storeAsRuns();
+
   /** Like {@link #clear}, but the map is unusable afterwards. */
   void delete();
 

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
 import dev.tidemark.objects.StoredCollection.MapDescriptor;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
@@ -192,13 +193,18 @@ final class IndexLifecycle {
       boolean isCached,
       State state) {
     Ref<MapDescriptor> descriptor = createMap(transaction, isCached);
-    return new StoredIndex(
-        name,
-        getRoot(descriptor),
-        isCached,
-        state,
-        Optional.of(descriptor),
-        Optional.of(definition));
+    StoredIndex index =
+        new StoredIndex(
+            name,
+            getRoot(descriptor),
+            isCached,
+            state,
+            Optional.of(descriptor),
+            Optional.of(definition));
+    if (!isCached && definition.kind() == Index.Kind.MULTI_VALUED) {
+      transaction.writeProtectedMap(index.getHandle(), MapWriter::storeAsRuns);
+    }
+    return index;
   }
 
   /** Creates an empty protected map, and returns its descriptor. */

@@ -28,7 +28,11 @@ public enum ObjectKind {
   /** An immutable part of a blob's bytes. It has no references. */
   BLOB_CHUNK,
   /** An {@link UploadManifest}. */
-  BLOB_UPLOAD;
+  BLOB_UPLOAD,
+  /**
+   * The root of an uncached map that is stored as sorted runs (M9). Its parts are uncached nodes.
+   */
+  RUN_ROOT;
 
   private static final ObjectKind[] KINDS = values();
 
@@ -53,7 +57,7 @@ public enum ObjectKind {
   }
 
   public boolean isRoot() {
-    return this == ROOT || this == UNCACHED_ROOT;
+    return this == ROOT || this == UNCACHED_ROOT || this == RUN_ROOT;
   }
 
   public boolean isMapWrite() {
@@ -61,7 +65,10 @@ public enum ObjectKind {
   }
 
   public boolean isUncached() {
-    return this == UNCACHED_NODE || this == UNCACHED_ROOT || this == UNCACHED_MAP_WRITE;
+    return this == UNCACHED_NODE
+        || this == UNCACHED_ROOT
+        || this == UNCACHED_MAP_WRITE
+        || this == RUN_ROOT;
   }
 
   /** Returns the reason for the refusal of a byte-level write of the protected {@code oid}. */

@@ -9,22 +9,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IntersectionCursor implements EntryCursor {
   private final KeyIntersection intersection;
-  private final TreeCursor candidates;
-  private final TreeCursor others;
+  private final KeyCursor candidates;
+  private final KeyCursor others;
   private boolean finished;
 
   /** Reads the matches among {@code keys}. */
+  public IntersectionCursor(
+      MapView map, KeyIntersection intersection, KeyInterval keys, boolean descending) {
+    this.intersection = intersection;
+    candidates = map.openCursor(keys.intersect(intersection.getKeys(KeyInterval.ALL)), descending);
+    others = map.openCursor(intersection.getOtherKeys(KeyInterval.ALL), descending);
+  }
+
+  /** Reads the matches among {@code keys} in a tree. */
   public IntersectionCursor(
       NodeSource nodes,
       long rootOid,
       KeyIntersection intersection,
       KeyInterval keys,
       boolean descending) {
-    this.intersection = intersection;
-    candidates =
-        new TreeCursor(
-            nodes, rootOid, keys.intersect(intersection.getKeys(KeyInterval.ALL)), descending);
-    others = new TreeCursor(nodes, rootOid, intersection.getOtherKeys(KeyInterval.ALL), descending);
+    this(MapView.viewTree(nodes, rootOid), intersection, keys, descending);
   }
 
   @Override
@@ -45,13 +49,18 @@ public final class IntersectionCursor implements EntryCursor {
 
   /** Moves past the result of {@link #peekCandidate}, and returns its entry if it matches. */
   @Nullable TreeEntry testCandidate(byte[] key) {
+    if (candidates.isPeekedKeyRemoved()) {
+      candidates.skipPeekedEntry();
+      return null;
+    }
     byte[] requiredKey = intersection.toOtherKey(key);
     others.skipTo(requiredKey);
     byte[] otherKey = others.peekKey();
     if (otherKey == null) {
       finished = true;
     } else if (Arrays.equals(otherKey, requiredKey)) {
-      return candidates.readNext();
+      TreeEntry entry = candidates.takePeekedEntry();
+      return others.isPeekedKeyRemoved() ? null : entry;
     } else {
       // In a leaf with unordered keys, the search alone may not move.
       candidates.skipPeekedEntry();

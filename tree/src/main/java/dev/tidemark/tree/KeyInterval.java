@@ -104,7 +104,7 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
   }
 
   /** Returns whether {@code key} is below {@code bound}; null is above all keys. */
-  static boolean isBelow(byte[] key, byte @Nullable [] bound) {
+  public static boolean isBelow(byte[] key, byte @Nullable [] bound) {
     return bound == null || Arrays.compareUnsigned(key, bound) < 0;
   }
 }

@@ -288,6 +288,17 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return hash >>> 2 | 1L << 62;
   }
 
+  /** Returns whether every operation is a removal, or a put of an entry without references. */
+  public boolean fitsRunMap() {
+    for (int index = 0; index < getCount(); index++) {
+      if (getKind(index).isAddition()
+          || TreeEntry.getReferencesLength(data, offsets[index] + 1) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Visits the OIDs in all entries, with repetitions. */
   public void visitReferences(LongConsumer visitor) {
     for (int index = 0; index < getCount(); index++) {
@@ -296,7 +307,7 @@ public record KeyOperations(byte[] data, int[] offsets) {
   }
 
   /** Throws an {@link IllegalArgumentException} unless a tree can apply every operation. */
-  void checkOperations(int maxNodeBytes) {
+  public void checkOperations(int maxNodeBytes) {
     for (int index = 0; index < getCount(); index++) {
       int offset = offsets[index] + 1;
       if (Byte.toUnsignedInt(data[offset - 1]) >= KINDS.length

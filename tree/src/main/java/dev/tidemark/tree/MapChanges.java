@@ -133,6 +133,15 @@ public final class MapChanges {
     sizeBytes = 0;
   }
 
+  /** Makes the map, which the transaction creates, one that the servers store as sorted runs. */
+  public void storeAsRuns() {
+    if (!action.isCreate() || !uncached) {
+      throw new IllegalStateException(
+          "Only the transaction that creates an uncached map can store it as sorted runs");
+    }
+    action = Action.CREATE_RUN_MAP;
+  }
+
   public void put(TreeEntry entry) {
     addOperation(new Operation(Kind.PUT, entry));
   }

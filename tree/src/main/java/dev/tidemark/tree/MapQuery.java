@@ -17,7 +17,12 @@ public sealed interface MapQuery {
   int MAX_KEY_BYTES = 64 << 10;
 
   /** Returns the page. It covers at least one key, so that every continuation makes progress. */
-  TreeNode readPage(NodeSource nodes, long rootOid);
+  TreeNode readPage(MapView map);
+
+  /** Returns the page of the tree whose root is {@code rootOid}. */
+  default TreeNode readPage(NodeSource nodes, long rootOid) {
+    return readPage(MapView.viewTree(nodes, rootOid));
+  }
 
   /** The entries of {@code keys}, which ascend strictly. A page covers the first one or more. */
   record Keys(List<byte[]> keys) implements MapQuery {
@@ -34,19 +39,14 @@ public sealed interface MapQuery {
     }
 
     @Override
-    public TreeNode readPage(NodeSource nodes, long rootOid) {
+    public TreeNode readPage(MapView map) {
       KeyInterval interval =
           new KeyInterval(keys.getFirst(), KeyInterval.createSuccessor(keys.getLast()));
       PageBuilder page = new PageBuilder(interval, false, MAX_PAGE_ENTRIES);
-      TreeNode leaf = null;
-      int leafCount = 0;
+      int initialLeafCount = map.getLookupLeafCount();
       for (byte[] key : keys) {
-        if (leaf == null || !KeyInterval.isBelow(key, leaf.highKey())) {
-          leaf = TreeCursor.findLeaf(nodes, rootOid, key);
-          leafCount++;
-        }
-        page.addEntry(leaf.findEntry(key));
-        if (page.isFull(leafCount)) {
+        page.addEntry(map.findEntry(key));
+        if (page.isFull(map.getLookupLeafCount() - initialLeafCount)) {
           return page.buildThrough(key);
         }
       }
@@ -65,13 +65,13 @@ public sealed interface MapQuery {
     }
 
     @Override
-    public TreeNode readPage(NodeSource nodes, long rootOid) {
-      TreeCursor cursor = new TreeCursor(nodes, rootOid, interval, descending);
+    public TreeNode readPage(MapView map) {
+      KeyCursor cursor = map.openCursor(interval, descending);
       PageBuilder page = new PageBuilder(interval, descending, maxEntries);
-      for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
-        page.addEntry(entry);
+      for (byte[] key = cursor.peekKey(); key != null; key = cursor.peekKey()) {
+        page.addEntry(cursor.takePeekedEntry());
         if (page.isFull(cursor.getLeafCount())) {
-          return page.buildThrough(entry.key());
+          return page.buildThrough(key);
         }
       }
       return page.buildComplete();
@@ -81,9 +81,9 @@ public sealed interface MapQuery {
   /** Those entries of {@code range} that belong to {@code intersection}. */
   record Intersection(Range range, KeyIntersection intersection) implements MapQuery {
     @Override
-    public TreeNode readPage(NodeSource nodes, long rootOid) {
+    public TreeNode readPage(MapView map) {
       IntersectionCursor cursor =
-          new IntersectionCursor(nodes, rootOid, intersection, range.interval, range.descending);
+          new IntersectionCursor(map, intersection, range.interval, range.descending);
       PageBuilder page = new PageBuilder(range.interval, range.descending, range.maxEntries);
       for (byte[] key = cursor.peekCandidate(); key != null; key = cursor.peekCandidate()) {
         page.addEntry(cursor.testCandidate(key));

@@ -41,10 +41,12 @@ public record MapWrite(
     /** Deletes every node, the root included. */
     DELETE,
     /** Makes the object the root of an empty map, which stores {@code maxNodeBytes}. */
-    CREATE;
+    CREATE,
+    /** Like {@link #CREATE}, for an uncached map that is stored as sorted runs (M9). */
+    CREATE_RUN_MAP;
 
     public boolean isCreate() {
-      return this == CREATE || this == CREATE_WITHOUT_LIMIT;
+      return this == CREATE || this == CREATE_WITHOUT_LIMIT || this == CREATE_RUN_MAP;
     }
   }
 

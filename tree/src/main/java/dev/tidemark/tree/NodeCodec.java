@@ -13,7 +13,8 @@ import java.util.Arrays;
  * tag 55799  [1, "tidemark.TreeNode", {"level": int, "low": bytes, "high": bytes or null, "entries": bytes}]
  * </pre>
  *
- * <p>A root that states {@link TreeNode#maxNodeBytes} has a last field, {@code "max": int}.
+ * <p>A root that states {@link TreeNode#maxNodeBytes} has a last field, {@code "max": int}. An
+ * object of a map that is stored as sorted runs has the one field {@code "run": bytes}.
  */
 public final class NodeCodec {
   /** No tree is higher. Version 0.2 took over trees of level 64, whose roots could then split. */
@@ -31,6 +32,7 @@ public final class NodeCodec {
   private static final byte[] HIGH_FIELD = toBytes("\144high");
   private static final byte[] ENTRIES_FIELD = toBytes("\147entries");
   private static final byte[] MAX_FIELD = toBytes("\143max");
+  private static final byte[] RUN_FIELD = toBytes("\277\143run");
   private static final int MAX_FIXED_BYTES = 68 + 5 * MAX_HEAD_BYTES;
 
   private NodeCodec() {}
@@ -89,6 +91,39 @@ public final class NodeCodec {
     } catch (BufferUnderflowException e) {
       throw new MalformedTreeException("it is truncated", e);
     }
+  }
+
+  /** Returns whether the remaining bytes of {@code data} claim to be an object of a run map. */
+  public static boolean isRunObject(ByteBuffer data) {
+    return data.remaining() >= PREFIX.length + RUN_FIELD.length
+        && isNode(data)
+        && data.slice(data.position() + PREFIX.length, RUN_FIELD.length)
+            .equals(ByteBuffer.wrap(RUN_FIELD));
+  }
+
+  /**
+   * Encodes an object of a run map, whose content is the first {@code length} bytes of {@code
+   * payload}.
+   */
+  public static byte[] encodeRunObject(byte[] payload, int length) {
+    ByteBuffer head = ByteBuffer.allocate(MAX_HEAD_BYTES);
+    putHead(head, BYTES_TYPE, length);
+    return ByteBuffer.allocate(PREFIX.length + RUN_FIELD.length + head.position() + length + 1)
+        .put(PREFIX)
+        .put(RUN_FIELD)
+        .put(head.flip())
+        .put(payload, 0, length)
+        .put(END_OF_MAP)
+        .array();
+  }
+
+  /** Narrows {@code input} from a result of {@link #encodeRunObject} to its payload. */
+  public static ByteBuffer viewRunPayload(ByteBuffer input) {
+    int length = getHead(skipExpected(skipExpected(input, PREFIX), RUN_FIELD), BYTES_TYPE);
+    if (length != input.remaining() - 1) {
+      throw createException();
+    }
+    return input.limit(input.limit() - 1);
   }
 
   private static void putBytes(ByteBuffer output, byte[] bytes) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the stored entries of an interval. It finds each leaf from the root by the previous leaf's
  * bound, and prefetches the next leaves in a window that grows with the number read in a row.
  */
-public final class TreeCursor implements EntryCursor {
+public final class TreeCursor implements EntryCursor, KeyCursor {
   private static final int MAX_PREFETCH_LEAVES = 64;
 
   private final NodeSource source;
@@ -35,13 +35,23 @@ public final class TreeCursor implements EntryCursor {
     return reachEntry() ? leaf.getEntry(descending ? --end : start++) : null;
   }
 
-  /** Returns the key of the entry that {@link #readNext} would return. */
-  byte @Nullable [] peekKey() {
+  @Override
+  public byte @Nullable [] peekKey() {
     return reachEntry() ? leaf.getKey(descending ? end - 1 : start) : null;
   }
 
-  /** Drops the entry whose key {@link #peekKey} has just returned. */
-  void skipPeekedEntry() {
+  @Override
+  public boolean isPeekedKeyRemoved() {
+    return false;
+  }
+
+  @Override
+  public @Nullable TreeEntry takePeekedEntry() {
+    return readNext();
+  }
+
+  @Override
+  public void skipPeekedEntry() {
     if (descending) {
       end--;
     } else {
@@ -49,8 +59,8 @@ public final class TreeCursor implements EntryCursor {
     }
   }
 
-  /** Drops the entries that precede {@code key} in this cursor's order. */
-  void skipTo(byte[] key) {
+  @Override
+  public void skipTo(byte[] key) {
     byte[] bound = descending ? KeyInterval.createSuccessor(key) : key;
     int index = Math.clamp(leaf.countBelow(bound), start, end);
     if (descending) {
@@ -68,8 +78,8 @@ public final class TreeCursor implements EntryCursor {
     }
   }
 
-  /** Returns the number of leaves read so far. */
-  int getLeafCount() {
+  @Override
+  public int getLeafCount() {
     return leafCount;
   }
 

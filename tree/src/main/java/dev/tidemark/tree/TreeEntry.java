@@ -131,7 +131,7 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
   /**
    * Compares unsigned. Keys are too short for the vector loop of {@link Arrays#compareUnsigned}.
    */
-  static int compareBytes(
+  public static int compareBytes(
       byte[] data, int start, int length, byte[] other, int otherStart, int otherLength) {
     int commonLength = Math.min(length, otherLength);
     int index = 0;
@@ -148,6 +148,18 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
       }
     }
     return length - otherLength;
+  }
+
+  /** Returns the first eight of {@code length} bytes, padded with zeros, which sort as they do. */
+  public static long readPrefix(byte[] data, int start, int length) {
+    if (length >= Long.BYTES) {
+      return (long) LONGS.get(data, start);
+    }
+    long prefix = 0;
+    for (int index = 0; index < length; index++) {
+      prefix |= Byte.toUnsignedLong(data[start + index]) << (Byte.SIZE * (Long.BYTES - 1 - index));
+    }
+    return prefix;
   }
 
   static int compareKeys(byte[] data, int offset, byte[] otherData, int otherOffset) {

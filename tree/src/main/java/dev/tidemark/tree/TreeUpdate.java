@@ -44,6 +44,9 @@ public final class TreeUpdate {
       case UPDATE -> {}
       case CREATE_WITHOUT_LIMIT -> store.setNode(rootOid, TreeNode.EMPTY);
       case CREATE -> store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(write.maxNodeBytes()));
+      case CREATE_RUN_MAP ->
+          throw new IllegalArgumentException(
+              "Map " + rootOid + " is stored as runs, not as a tree");
       case CLEAR -> {
         TreeNode root = store.getNode(rootOid);
         update.deleteDescendants(root);

@@ -55,7 +55,7 @@ public record WriteSet(long[] objectOids, List<WrittenMap> maps) {
           switch (write.action()) {
             case UPDATE -> Scope.KEYS;
             case CLEAR -> Scope.ALL_KEYS;
-            case CREATE, CREATE_WITHOUT_LIMIT -> Scope.CREATED;
+            case CREATE, CREATE_WITHOUT_LIMIT, CREATE_RUN_MAP -> Scope.CREATED;
             case DELETE -> Scope.DELETED;
           };
       int flagsOffset = output.position();

@@ -22,12 +22,13 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.tree.KeyCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
-import dev.tidemark.tree.TreeCursor;
 import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -41,13 +42,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Measures the apply thread alone on the word index of the {@code publishing} workload: from the
- * log's bytes to the store and the change log. A round is 23,000 commits, which is one second at
- * scale 20, and ends with a checkpoint. The figures cover the second half of the rounds.
+ * Measures apply and searches on the word index of the {@code publishing} workload, as a tree or as
+ * sorted runs: from the log's bytes to the store and the change log. A round is 23,000 commits,
+ * which is one second at scale 20, and ends with a checkpoint. The figures cover the second half of
+ * the rounds.
  *
- * <p>Arguments: DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT. With 0 articles, a round
- * is instead 50 commits of 20,000 random keys, as a batch job writes them, and is printed by
- * itself.
+ * <p>Arguments: DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT. With 0
+ * articles, a round is instead 50 commits of 20,000 random keys, as a batch job writes them, and is
+ * printed by itself.
  */
 public final class ApplyBenchmark {
   private static final long ROOT_OID = 1;
@@ -67,6 +69,9 @@ public final class ApplyBenchmark {
   private long applyNanos;
   private long allocatedBytes;
 
+  /** Of all threads, while apply runs. */
+  private double cpuSeconds;
+
   private ApplyBenchmark(
       ObjectStore objects, ChangeLog changeLog, long cacheBytes, NodeWorkers workers) {
     this.store = new NodeCachingStore(objects, cacheBytes, workers);
@@ -84,12 +89,12 @@ public final class ApplyBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 5) {
+    if (arguments.length != 6 || !List.of("tree", "runs").contains(arguments[1])) {
       throw new IllegalArgumentException(
-          "Expected the arguments DIRECTORY ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT");
+          "Expected the arguments DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT");
     }
     Path directory = Path.of(arguments[0]);
-    int articleCount = Integer.parseInt(arguments[1]);
+    int articleCount = Integer.parseInt(arguments[2]);
     try (ObjectStore objects = SegmentObjectStore.open(directory.resolve("store"));
         ChangeLog changeLog = FileChangeLog.open(directory.resolve("changes"), 0);
         ExecutorService pool = Executors.newFixedThreadPool(NodeWorkers.THREAD_COUNT)) {
@@ -97,27 +102,31 @@ public final class ApplyBenchmark {
           new ApplyBenchmark(
               objects,
               changeLog,
-              Long.parseLong(arguments[3]) << 20,
-              NodeWorkers.create(pool, Integer.parseInt(arguments[4])));
+              Long.parseLong(arguments[4]) << 20,
+              NodeWorkers.create(pool, Integer.parseInt(arguments[5])));
       PostingWorkload workload = new PostingWorkload(Math.max(1, articleCount));
-      benchmark.loadArticles(workload, articleCount);
-      int roundCount = Integer.parseInt(arguments[2]);
+      benchmark.loadArticles(
+          workload,
+          articleCount,
+          arguments[1].equals("runs") ? MapWrite.Action.CREATE_RUN_MAP : MapWrite.Action.CREATE);
+      int roundCount = Integer.parseInt(arguments[3]);
       if (articleCount == 0) {
         benchmark.runBatchRounds(roundCount);
         benchmark.checkEntryCount(benchmark.keyCount, objects);
       } else {
         benchmark.runRounds(workload, roundCount);
+        benchmark.measureSearches();
         benchmark.checkEntryCount(workload.getEntryCount(), objects);
       }
     }
   }
 
-  private void loadArticles(PostingWorkload workload, int articleCount) {
+  private void loadArticles(PostingWorkload workload, int articleCount, MapWrite.Action creation) {
     applyEntries(
         List.of(
             encodeEntry(new Command.StartEpoch(1, new UUID(1, 1), 0)),
             encodeEntry(new Command.AllocateOids(2, 0)),
-            encodeCommit(MapWrite.Action.CREATE, KeyOperations.of(List.of()))));
+            encodeCommit(creation, KeyOperations.of(List.of()))));
     for (int count = 0; count < articleCount; count += LOAD_BATCH_ARTICLES) {
       KeyOperations operations = workload.createPublications(LOAD_BATCH_ARTICLES);
       applyEntries(List.of(encodeCommit(MapWrite.Action.UPDATE, operations)));
@@ -135,6 +144,7 @@ public final class ApplyBenchmark {
         keyCount = 0;
         applyNanos = 0;
         allocatedBytes = 0;
+        cpuSeconds = 0;
         startBytes = ProcessCounters.readCounter("io", "wchar");
       }
       List<byte[]> entries = new ArrayList<>();
@@ -148,9 +158,10 @@ public final class ApplyBenchmark {
       takeCheckpoint();
     }
     System.out.printf(
-        "mix: %d keys; per key %.3f us, %d bytes written, %d bytes allocated; store %d MB%n",
+        "mix: %d keys; per key %.3f us, %.3f us of CPU, %d bytes written, %d bytes allocated; store %d MB%n",
         keyCount,
         applyNanos / 1e3 / keyCount,
+        cpuSeconds * 1e6 / keyCount,
         (ProcessCounters.readCounter("io", "wchar") - startBytes) / keyCount,
         allocatedBytes / keyCount,
         store.getSizeBytes() / 1_000_000);
@@ -178,17 +189,28 @@ public final class ApplyBenchmark {
     }
   }
 
+  /** The first pass warms the compiler and the caches. */
+  private void measureSearches() throws IOException {
+    PostingSearches searches = new PostingSearches(() -> viewMap(store));
+    for (int pass = 0; pass < 2; pass++) {
+      searches.measureSearches(/* intersects= */ false);
+      searches.measureSearches(/* intersects= */ true);
+    }
+  }
+
+  private static MapView viewMap(NodeCachingStore nodes) {
+    MapView runs =
+        nodes.getRuns().findMap(ROOT_OID, nodes.getLastTid(), /* blocking= */ true, () -> {});
+    return runs != null ? runs : MapView.viewTree(nodes.viewNodes(nodes.getLastTid()), ROOT_OID);
+  }
+
   /** Reads the stored versions, past the cache. */
   private void checkEntryCount(long expectedCount, ObjectStore objects) {
-    TreeCursor cursor =
-        new TreeCursor(
-            new NodeCachingStore(objects, 1 << 20).viewNodes(store.getLastTid()),
-            ROOT_OID,
-            KeyInterval.ALL,
-            false);
+    KeyCursor cursor =
+        viewMap(new NodeCachingStore(objects, 1 << 20)).openCursor(KeyInterval.ALL, false);
     long entryCount = 0;
-    while (cursor.readNext() != null) {
-      entryCount++;
+    while (cursor.peekKey() != null) {
+      entryCount += cursor.takePeekedEntry() == null ? 0 : 1;
     }
     if (entryCount != expectedCount) {
       throw new IllegalStateException(
@@ -214,9 +236,11 @@ public final class ApplyBenchmark {
 
   private void applyEntries(List<byte[]> entries) {
     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+    cpuSeconds -= ProcessCounters.getCpuSeconds();
     applyNanos -= System.nanoTime();
     entries.forEach(entry -> machine.apply(new LogPosition(1, ++appliedCount), entry));
     applyNanos += System.nanoTime();
+    cpuSeconds += ProcessCounters.getCpuSeconds();
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
   }
 

@@ -20,7 +20,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 
 /** The operations of the {@code publishing} workload on its word index. */
 final class PostingWorkload {
-  private static final int WORD_COUNT = 100_000;
+  static final int WORD_COUNT = 100_000;
   private static final int WORD_BYTES = 7;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -76,9 +76,7 @@ final class PostingWorkload {
       if (!oldWords.remove(word)) {
         operations.add(
             new Operation(
-                Kind.PUT,
-                new TreeEntry(
-                    createKey(word, article), new byte[0], new long[] {article + 100_000L})));
+                Kind.PUT, new TreeEntry(createKey(word, article), new byte[0], new long[0])));
         entryCount++;
       }
     }
@@ -90,16 +88,21 @@ final class PostingWorkload {
 
   /** The word, a terminator, the time of publication and the article. */
   private static byte[] createKey(int word, int article) {
-    ByteBuffer key = ByteBuffer.allocate(WORD_BYTES + 1 + Long.BYTES + Integer.BYTES);
+    return ByteBuffer.allocate(WORD_BYTES + 1 + Long.BYTES + Integer.BYTES)
+        .put(createPrefix(word))
+        .putLong(1_800_000_000_000_000L + article * 7_246L)
+        .putInt(article)
+        .array();
+  }
+
+  static byte[] createPrefix(int word) {
+    ByteBuffer key = ByteBuffer.allocate(WORD_BYTES + 1);
     for (long letters = HashCommon.murmurHash3((long) word) >>> 1;
         key.position() < WORD_BYTES;
         letters /= 26) {
       key.put((byte) ('a' + letters % 26));
     }
-    return key.put((byte) 0)
-        .putLong(1_800_000_000_000_000L + article * 7_246L)
-        .putInt(article)
-        .array();
+    return key.array();
   }
 
   private static KeyOperations sortOperations(List<Operation> operations) {

@@ -112,6 +112,13 @@ final class BufferedMapWriter extends SnapshotMapReader implements MapWriter {
   }
 
   @Override
+  public void storeAsRuns() {
+    try (var _ = transaction.enterCall()) {
+      prepareWrite().storeAsRuns();
+    }
+  }
+
+  @Override
   public void clear() {
     resetMap(Action.CLEAR);
   }

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.StoreReader;
+import dev.tidemark.storage.run.RunMapChecker;
 import dev.tidemark.tree.ExportedRoots;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeEnvelopes;
@@ -43,6 +44,7 @@ final class MapHandover {
   /** The OID and TID of each plain node, children before parents. */
   private final LongArrayList plainVersions = new LongArrayList();
 
+  private boolean isRunMap;
   private int nextIndex;
   private long newestTid;
 
@@ -59,6 +61,11 @@ final class MapHandover {
   void verifyTree() {
     byte[] root = store.load(rootOid, CURRENT).envelope();
     if (root == null || !Envelope.getKind(root).isObject()) {
+      return;
+    }
+    if (RunMapChecker.isRunObject(root)) {
+      isRunMap = true;
+      RunMapChecker.checkMap(store, rootOid, store.getLastTid(), this::addRunObject);
       return;
     }
     ObjectKind exportedKind =
@@ -100,16 +107,30 @@ final class MapHandover {
       long oid = plainVersions.getLong(nextIndex++);
       long tid = plainVersions.getLong(nextIndex++);
       Version version = store.load(oid, CURRENT);
-      TreeNode node =
+      // Another version is never stored, since this write conflicts.
+      byte[] envelope =
           version.startTid() == tid
-              ? NodeEnvelopes.decodeNode(oid, version.envelope())
-              : TreeNode.EMPTY; // Never stored, since this write conflicts.
-      byte[] envelope = NodeEnvelopes.encodeNode(oid, node, rootOid, uncached);
+              ? convertEnvelope(oid, Objects.requireNonNull(version.envelope()))
+              : NodeEnvelopes.encodeNode(oid, TreeNode.EMPTY, rootOid, uncached);
       writes.add(new Write(oid, Write.toExplicit(tid), envelope));
       sizeBytes += envelope.length;
     }
     writes.sort(Comparator.comparingLong(Write::oid));
     return writes;
+  }
+
+  private byte[] convertEnvelope(long oid, byte[] envelope) {
+    return isRunMap
+        ? RunMapChecker.convertEnvelope(oid, envelope, rootOid)
+        : NodeEnvelopes.encodeNode(oid, NodeEnvelopes.decodeNode(oid, envelope), rootOid, uncached);
+  }
+
+  private void addRunObject(Version version) {
+    if (Envelope.getKind(Objects.requireNonNull(version.envelope())).isObject()) {
+      plainVersions.add(version.oid());
+      plainVersions.add(version.startTid());
+    }
+    newestTid = Math.max(newestTid, version.startTid());
   }
 
   private TreeNode loadNode(long oid, Long2LongOpenHashMap plainTids) {

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.commit.budget.IndexPageBudget;
 import dev.tidemark.server.commit.budget.OidBudget;
 import dev.tidemark.server.commit.validation.RequestChecks;
@@ -47,7 +48,7 @@ final class OidIssuer {
   }
 
   void allocateOids(AllocateOids allocation, Consumer<PrimaryReply> reply) {
-    String error = RequestChecks.findError(allocation, List.of());
+    String error = RequestChecks.findError(allocation, List.of(), _ -> ObjectKind.PLAIN);
     if (error != null) {
       reply.accept(new Refused(ErrorCode.INVALID_REQUEST, error));
       return;

@@ -13,10 +13,12 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.run.NotResidentException;
 import dev.tidemark.tree.DependentReads;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapRead;
+import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
@@ -99,7 +101,7 @@ final class FetchTask implements ReadTask {
       Fetched reply = createReply(source);
       context.counters().loads.add(reply.versions().size() + (long) reply.pages().size());
       return reply;
-    } catch (NodeCachingStore.NotResidentException _) {
+    } catch (NotResidentException _) {
       return null;
     }
   }
@@ -127,6 +129,10 @@ final class FetchTask implements ReadTask {
     NodeSource nodes =
         reply.source.isBlocking() ? store.viewNodes(tid) : store.viewResidentNodes(tid);
     try {
+      MapView runs = findRunMap(read.rootOid(), reply);
+      if (runs != null) {
+        return read.query().readPage(runs);
+      }
       return read.query()
           .readPage(
               oid -> {
@@ -145,9 +151,32 @@ final class FetchTask implements ReadTask {
                 return node;
               },
               read.rootOid());
-    } catch (MalformedTreeException | BufferUnderflowException | IllegalArgumentException _) {
+    } catch (MalformedTreeException
+        | BufferUnderflowException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException _) {
       return null;
     }
+  }
+
+  private @Nullable MapView findRunMap(long rootOid, Reply reply) {
+    NodeCachingStore store = context.environment().store();
+    boolean blocking = reply.source.isBlocking();
+    if (rootOid < 0
+        || rootOid > Limits.MAX_OID
+        || (blocking && !store.getCurrentKind(rootOid).isRoot() && isTooLargeForNode(rootOid))) {
+      return null;
+    }
+    return store
+        .getRuns()
+        .findMap(
+            rootOid,
+            request.snapshotTid(),
+            blocking,
+            () -> {
+              reply.source.checkDeadline();
+              reply.readNodeCount++;
+            });
   }
 
   private boolean isTooLargeForNode(long oid) {

@@ -7,6 +7,7 @@ import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.run.RunEvaluator;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.LeafUpdate;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each write of map operations with versions of the nodes that it changes (M4), and keeps
@@ -44,18 +46,24 @@ public final class MapEvaluator implements CommitEvaluator {
     void completeWrite(NodeStore nodes, long rootOid, MapWrite write, KeyOperations remainder);
   }
 
-  /** A map between the two stages, with the operations that the first has left. */
-  private record LeafChanges(ChangedNodes nodes, KeyOperations remainder) {}
+  /**
+   * A map between the two stages, with the operations that the first has left. A run map has no
+   * {@code nodes}.
+   */
+  private record LeafChanges(
+      DecodedMap map, @Nullable ChangedNodes nodes, KeyOperations remainder) {}
 
   private final NodeCachingStore store;
   private final TreeUpdater updater;
+  private final RunEvaluator runs;
   private final LeafHints leafHints = new LeafHints();
 
   public MapEvaluator(NodeCachingStore store) {
-    this(store, TreeUpdate::completeWrite);
+    this(store, TreeUpdate::completeWrite, new RunEvaluator(store.getRuns(), false));
   }
 
-  MapEvaluator(NodeCachingStore store, TreeUpdater updater) {
+  MapEvaluator(NodeCachingStore store, TreeUpdater updater, RunEvaluator runs) {
+    this.runs = runs;
     this.updater = updater;
     this.store = store;
   }
@@ -89,8 +97,11 @@ public final class MapEvaluator implements CommitEvaluator {
   }
 
   private LeafChanges updateLeaves(CommitEvaluation evaluation, DecodedMap map) {
+    if (map.uncached() && runs.isRunWrite(map.rootOid(), map.write(), evaluation.previousTid)) {
+      return new LeafChanges(map, null, map.write().operations());
+    }
     ChangedNodes nodes = new ChangedNodes(evaluation, map);
-    return new LeafChanges(nodes, updater.updateLeaves(nodes, map.rootOid(), map.write()));
+    return new LeafChanges(map, nodes, updater.updateLeaves(nodes, map.rootOid(), map.write()));
   }
 
   /** {@code updatedMaps} are the first maps of {@code commit}. */
@@ -107,12 +118,18 @@ public final class MapEvaluator implements CommitEvaluator {
               updatedMaps.isEmpty()
                   ? updateLeaves(evaluation, DecodedMap.decode(operations))
                   : updatedMaps.remove();
-          MapWrite write = leaves.nodes().getMap().write();
-          updater.completeWrite(leaves.nodes(), operations.oid(), write, leaves.remainder());
-          leaves.nodes().collectVersions(versions, patches, changedOids);
+          ChangedNodes nodes = leaves.nodes();
+          if (nodes == null) {
+            applyRunWrite(evaluation, leaves.map(), versions, changedOids);
+          } else {
+            updater.completeWrite(
+                nodes, operations.oid(), leaves.map().write(), leaves.remainder());
+            nodes.collectVersions(versions, patches, changedOids);
+          }
         }
         case WholeVersion version -> {
           evaluation.table.removeNode(version.oid());
+          runs.forgetMap(version.oid());
           versions.addWrite(version);
           changedOids.addInvalidated(version.oid());
         }
@@ -125,5 +142,27 @@ public final class MapEvaluator implements CommitEvaluator {
         patches,
         changedOids.listInvalidated(),
         changedOids.extendRecord(commit.record()));
+  }
+
+  private void applyRunWrite(
+      CommitEvaluation evaluation,
+      DecodedMap map,
+      PendingVersions versions,
+      ChangedOids changedOids) {
+    int copyCount = store.getNodeCopyCount();
+    changedOids.startMap(map.rootOid(), /* uncached= */ true);
+    runs.applyWrite(
+            map.rootOid(),
+            map.write(),
+            evaluation.tid,
+            evaluation.previousTid,
+            evaluation.oidAllocator)
+        .visitObjects(
+            (oid, envelope, created) -> {
+              versions.addWrite(WholeVersion.fromEnvelope(oid, envelope));
+              changedOids.addNode(oid, created);
+              store.recordWrittenNodes(
+                  copyCount, envelope == null ? 0 : (long) copyCount * envelope.length);
+            });
   }
 }

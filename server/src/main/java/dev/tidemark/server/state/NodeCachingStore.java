@@ -9,6 +9,8 @@ import dev.tidemark.server.state.CachedNode.Selection;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.NotResidentException;
+import dev.tidemark.storage.run.RunStore;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeEnvelopes;
@@ -35,15 +37,6 @@ import org.jspecify.annotations.Nullable;
  * base on. No result depends on what is cached.
  */
 public final class NodeCachingStore extends ForwardingObjectStore {
-  /** A node of {@link #viewResidentNodes} is on the disk. It has no stack trace. */
-  public static final class NotResidentException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    private NotResidentException() {
-      super("The node is not in memory", null, false, false);
-    }
-  }
-
   /** A patched version that a reader has built, which is a fact and needs no invalidation. */
   private record BuiltVersion(long oid, long startTid, TreeNode node, byte @Nullable [] envelope) {}
 
@@ -60,6 +53,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   private static final int COLD_COMMIT_COUNT = 4096;
 
   private final NodeWorkers workers;
+  private final RunStore runs;
   private final PrefetchedNodes prefetchedNodes;
   private final AtomicInteger remainingColdCommits = new AtomicInteger(COLD_COMMIT_COUNT);
   private final NodeTable table;
@@ -83,6 +77,7 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   public NodeCachingStore(ObjectStore store, long capacityBytes, NodeWorkers workers) {
     super(store);
     this.workers = workers;
+    runs = new RunStore(store, capacityBytes / 2, workers.reads());
     long prefetchBytes = Math.min(MAX_PREFETCH_BYTES, capacityBytes / PREFETCH_DIVISOR);
     prefetchedNodes = new PrefetchedNodes(store, prefetchBytes);
     table = new NodeTable(capacityBytes - prefetchBytes);
@@ -188,6 +183,11 @@ public final class NodeCachingStore extends ForwardingObjectStore {
 
   long getPrefetchCapacityBytes() {
     return prefetchedNodes.getCapacityBytes();
+  }
+
+  /** Returns the reader of the maps that are stored as sorted runs, which have no tree nodes. */
+  public RunStore getRuns() {
+    return runs;
   }
 
   public NodeWorkers getWorkers() {

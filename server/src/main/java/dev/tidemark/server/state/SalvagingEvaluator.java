@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.RunEvaluator;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -25,7 +26,12 @@ public final class SalvagingEvaluator implements CommitEvaluator {
   public SalvagingEvaluator(ObjectStore store, long firstNodeOid) {
     storedTid = store.getLastTid();
     nextNodeOid = firstNodeOid;
-    evaluator = new MapEvaluator(new NodeCachingStore(store), SalvagingNodeStore.UPDATER);
+    NodeCachingStore nodes = new NodeCachingStore(store);
+    evaluator =
+        new MapEvaluator(
+            nodes,
+            SalvagingNodeStore.UPDATER,
+            new RunEvaluator(nodes.getRuns(), /* skipsDamage= */ true));
     evaluator.startAt(storedTid);
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.MapOperations;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.StoreReader;
 import java.util.Iterator;
@@ -28,8 +29,8 @@ final class UnreadWrites {
       } else if (mutations.next() instanceof MapOperations operations) {
         nextOperation = 0;
         // An earlier commit that is not applied yet may create the map.
-        map =
-            store.getCurrentKind(operations.oid()).isRoot() ? DecodedMap.decode(operations) : null;
+        ObjectKind kind = store.getCurrentKind(operations.oid());
+        map = kind.isRoot() && kind != ObjectKind.RUN_ROOT ? DecodedMap.decode(operations) : null;
       }
     }
     return false;

@@ -17,6 +17,7 @@ import dev.tidemark.server.TestStores;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.NotResidentException;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.MapChanges;
@@ -201,7 +202,7 @@ class MapEvaluatorTest {
     NodeCachingStore restarted = new Server(coldStore, 1 << 20, 1, 100).store;
 
     assertThatThrownBy(() -> restarted.viewResidentNodes(1).getNode(ROOT_OID))
-        .isInstanceOf(NodeCachingStore.NotResidentException.class);
+        .isInstanceOf(NotResidentException.class);
     assertThat(loadCount).hasValue(0);
     TreeNode root = restarted.viewNodes(1).getNode(ROOT_OID);
     assertThat(restarted.viewResidentNodes(1).getNode(ROOT_OID)).isSameAs(root);

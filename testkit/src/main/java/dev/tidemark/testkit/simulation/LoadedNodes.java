@@ -48,13 +48,14 @@ final class LoadedNodes implements NodeSource {
   private final int pageSize;
   private final DependentReads joins;
 
-  LoadedNodes(Simulator simulator, Snapshot snapshot, MapHandle handle, Executor thread) {
+  LoadedNodes(
+      Simulator simulator, Snapshot snapshot, MapHandle handle, boolean isRunMap, Executor thread) {
     this.simulator = simulator;
     this.snapshot = snapshot;
     this.handle = handle;
     this.thread = thread;
     // Scans and exports also read the nodes of an uncached map.
-    readsPages = simulator.random.isHit(handle.uncached() ? 0.7 : 0.2);
+    readsPages = isRunMap || simulator.random.isHit(handle.uncached() ? 0.7 : 0.2);
     pageSize = simulator.random.choose(2, 8, 100);
     joins = simulator.random.isHit(0.3) ? createJoin() : DependentReads.NONE;
   }

@@ -53,6 +53,11 @@ final class MapTransaction {
   private final MapChanges changes;
   private final boolean serializable;
 
+  /**
+   * With {@link #NODE_BYTES}, a few keys fill a table of a run map, and a few tables start a merge.
+   */
+  private final boolean isRunMap;
+
   MapTransaction(
       Simulator simulator,
       Executor thread,
@@ -64,8 +69,9 @@ final class MapTransaction {
     this.random = simulator.random;
     this.transaction = transaction;
     this.serializable = serializable;
-    handle = new MapHandle(rootOid, NODE_BYTES, rootOid % 3 == 0);
-    nodes = new LoadedNodes(simulator, transaction, handle, thread);
+    isRunMap = rootOid % 3 == 1;
+    handle = new MapHandle(rootOid, NODE_BYTES, isRunMap || rootOid % 3 == 0);
+    nodes = new LoadedNodes(simulator, transaction, handle, isRunMap, thread);
     map = new MapAttempt(rootOid, attempt.history.maps.getEntries(rootOid, attempt.snapshotTid));
     changes = transaction.getMapChanges(handle);
     attempt.maps.add(map);
@@ -73,12 +79,15 @@ final class MapTransaction {
 
   /** Creates the map, either as the servers' or from plain objects, as version 0.1 did. */
   void createMap() {
-    boolean plain = random.isHit(0.5);
+    boolean plain = !isRunMap && random.isHit(0.5);
     MapChanges entries = plain ? new MapChanges(NODE_BYTES) : changes;
     if (plain) {
       entries.reset(MapWrite.Action.CREATE);
     } else {
       transaction.createMap(handle, Write.CREATE);
+    }
+    if (isRunMap) {
+      changes.storeAsRuns();
     }
     map.writesEveryKey = true;
     for (int count = random.nextInt(30); count > 0; count--) {
@@ -110,6 +119,9 @@ final class MapTransaction {
 
   /** Reads and checks the whole stored tree. */
   private CompletableFuture<?> readEverything() {
+    if (isRunMap) {
+      return readRange(0, KEY_COUNT, KEY_COUNT + 1);
+    }
     return nodes
         .runRead(() -> TreeChecker.checkTree(nodes, map.rootOid, NODE_BYTES, (_, _) -> {}))
         .thenCompose(_ -> readRange(0, KEY_COUNT, KEY_COUNT + 1));
@@ -132,6 +144,15 @@ final class MapTransaction {
       IntStream.range(key, endKey).forEach(next -> putEntry(changes, next));
     } else if (choice < 73) {
       IntStream.range(key, endKey).forEach(this::removeEntry);
+    } else if (choice < 87 && isRunMap) {
+      // Runs take no additions. Their merges need many writes instead.
+      for (int next = key % 3; next < KEY_COUNT; next += random.nextInt(1, 4)) {
+        if (random.isHit(0.7)) {
+          putEntry(changes, next);
+        } else {
+          removeEntry(next);
+        }
+      }
     } else if (choice < 87) {
       changes.add(encodeKey(key % COUNTER_COUNT), choice);
       map.entries.merge(key % COUNTER_COUNT, (long) choice, Long::sum);

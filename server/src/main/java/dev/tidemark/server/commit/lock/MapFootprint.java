@@ -2,9 +2,11 @@ package dev.tidemark.server.commit.lock;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
@@ -12,16 +14,25 @@ import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a vote writes and checks in one map.
  *
+ * @param isRunMap whether the map is known to be stored as sorted runs. After an import, a vote may
+ *     be decoded before that is known
  * @param keyIds the {@linkplain KeyOperations#computeKeyId ID} of each operation's key; none if the
- *     vote writes every key
+ *     vote writes every key, or if the map is an index of sorted runs, whose entries the locks of
+ *     their members guard (M9)
  */
-public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[] keyIds) {
+public record MapFootprint(
+    long rootOid, boolean uncached, boolean isRunMap, MapWrite write, long[] keyIds) {
+  public static final String RUN_MAP_RESTRICTION =
+      "a map of sorted runs is uncached, and takes neither additions nor entries with references";
+
   private static final KeyOperations NO_OPERATIONS = KeyOperations.of(List.of());
 
   /** Shared, since a commit may check hundreds of thousands of roots. */
@@ -29,21 +40,35 @@ public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[
       createFullRangeCheck(MapWrite.Action.UPDATE, NO_OPERATIONS);
 
   /** Decodes an intact envelope, and throws as {@link MapWrite#decodeChecked} does. */
-  public static MapFootprint decodeChecked(Write rootWrite) {
+  public static MapFootprint decodeChecked(Write rootWrite, LongFunction<ObjectKind> currentKinds) {
     byte[] envelope = Compression.expand(Objects.requireNonNull(rootWrite.envelope()));
-    return createFromWrite(
-        rootWrite.oid(),
-        rootWrite.isUncachedMapWrite(),
-        MapWrite.decodeChecked(Envelope.viewData(ByteBuffer.wrap(envelope))));
+    MapWrite write = MapWrite.decodeChecked(Envelope.viewData(ByteBuffer.wrap(envelope)));
+    long rootOid = rootWrite.oid();
+    boolean uncached = rootWrite.isUncachedMapWrite();
+    boolean isRunMap =
+        write.action().isCreate()
+            ? write.action() == MapWrite.Action.CREATE_RUN_MAP
+            : uncached && currentKinds.apply(rootOid) == ObjectKind.RUN_ROOT;
+    if (isRunMap && !(uncached && write.operations().fitsRunMap())) {
+      throw new MalformedTreeException(RUN_MAP_RESTRICTION);
+    }
+    boolean isIndex =
+        isRunMap && rootOid > 0 && currentKinds.apply(rootOid - 1) == ObjectKind.MAP_DESCRIPTOR;
+    return new MapFootprint(
+        rootOid, uncached, isRunMap, write, isIndex ? new long[0] : computeKeyIds(rootOid, write));
   }
 
   public static MapFootprint createFromWrite(long rootOid, boolean uncached, MapWrite write) {
+    return new MapFootprint(rootOid, uncached, false, write, computeKeyIds(rootOid, write));
+  }
+
+  private static long[] computeKeyIds(long rootOid, MapWrite write) {
     KeyOperations operations = write.operations();
     long[] keyIds = new long[write.action() == MapWrite.Action.UPDATE ? operations.getCount() : 0];
     for (int index = 0; index < keyIds.length; index++) {
       keyIds[index] = operations.computeKeyId(rootOid, index);
     }
-    return new MapFootprint(rootOid, uncached, write, keyIds);
+    return keyIds;
   }
 
   /** Returns a footprint that checks every key, and has the operations of {@code map}, if any. */
@@ -53,6 +78,7 @@ public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[
         : new MapFootprint(
             rootOid,
             map.uncached,
+            map.isRunMap,
             createFullRangeCheck(map.write.action(), map.write.operations()),
             map.keyIds);
   }
@@ -94,10 +120,10 @@ public record MapFootprint(long rootOid, boolean uncached, MapWrite write, long[
         || nodes.getNode(rootOid).acceptsNodeBytes(write.maxNodeBytes());
   }
 
-  /** Returns whether {@code nodes} hold the entries on which its operations are based. */
-  public boolean matchesReads(NodeSource nodes) {
+  /** Returns whether {@code storedEntries} has the entries on which its operations are based. */
+  public boolean matchesReads(Function<byte[], @Nullable TreeEntry> storedEntries) {
     for (MapWrite.KeyRead read : write.reads()) {
-      if (TreeEntry.computeChecksum(nodes.findEntry(rootOid, read.key())) != read.checksum()) {
+      if (TreeEntry.computeChecksum(storedEntries.apply(read.key())) != read.checksum()) {
         return false;
       }
     }

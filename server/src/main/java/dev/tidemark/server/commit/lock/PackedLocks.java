@@ -214,7 +214,7 @@ public final class PackedLocks implements Locks {
 
   private static void putMap(MapFootprint map, ByteBuffer output, ByteBuffer keys) {
     KeyOperations operations = map.write().operations();
-    int writtenKeyCount = map.keyIds().length;
+    int writtenKeyCount = countWrittenKeys(map);
     List<byte[]> bounds = listBounds(map);
     output.putLong(map.rootOid()).putInt(map.writesEveryKey() ? WRITES_EVERY_KEY : 0);
     output.putInt(writtenKeyCount).putInt(bounds.size()).putInt(keys.position());
@@ -231,9 +231,13 @@ public final class PackedLocks implements Locks {
     offsets.putInt(keys.position());
   }
 
+  private static int countWrittenKeys(MapFootprint map) {
+    return map.writesEveryKey() ? 0 : map.write().operations().getCount();
+  }
+
   private static int countKeyBytes(MapFootprint map) {
     int sizeBytes = Integer.BYTES;
-    for (int index = 0; index < map.keyIds().length; index++) {
+    for (int index = 0; index < countWrittenKeys(map); index++) {
       sizeBytes += Integer.BYTES + map.write().operations().getKeyLength(index);
     }
     for (byte[] bound : listBounds(map)) {

@@ -48,7 +48,8 @@ final class CheckedRoots {
       }
       long rootOid = vote.checkedOids()[index];
       if (namesTid(vote, index)) {
-        if (!store.viewNodes(publishedTid).getNode(rootOid).isLeaf()) {
+        if (store.getRuns().isRunMap(rootOid)
+            || !store.viewNodes(publishedTid).getNode(rootOid).isLeaf()) {
           return new Refused(
               ErrorCode.INVALID_REQUEST,
               "Object %s is the root of a map with several nodes, whose state no TID identifies. Check it without a TID, or check its keys"
@@ -56,9 +57,9 @@ final class CheckedRoots {
         }
       } else if (belowKeyFloor) {
         Conflict conflict =
-            new StoredMapValidation(
+            StoredMapValidation.create(
                     store, publishedTid, createCheck(vote, index), vote.snapshotTid())
-                .findNewerLeaf(context.changeLog());
+                .findNewerWrite(context.changeLog());
         if (conflict != null) {
           return conflict;
         }

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
@@ -72,6 +73,13 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
 
   private static final int WRITE_WORK = 3;
   private static final int BYTES_PER_WORK = 1024;
+
+  /** An operation on a run map takes about this fraction of the time of one on a tree. */
+  private static final int RUN_OPERATIONS_PER_WRITE = 16;
+
+  /** The merges that one commit installs, in proportion to its operations on a run map. */
+  private static final long RUN_BYTES_PER_OPERATION_BYTE = 3;
+
   private static final int TYPICAL_OPERATION_BYTES = 24;
 
   /** Returns the work of logging and storing {@code sizeBytes}. */
@@ -90,7 +98,8 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   public long computeWork(Footprint footprint) {
     long writeCount = footprint.loggedWrites().size();
     for (MapFootprint map : footprint.maps()) {
-      writeCount += map.write().operations().getCount();
+      writeCount +=
+          map.write().operations().getCount() / (map.isRunMap() ? RUN_OPERATIONS_PER_WRITE : 1);
     }
     return COMMIT_WORK
         + WRITE_WORK * writeCount
@@ -143,6 +152,11 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
       if (map.writesEveryKey() && !write.action().isCreate()) {
         return null;
       }
+      if (map.isRunMap()) {
+        nodeHeapBytes += RUN_BYTES_PER_OPERATION_BYTE * write.operations().data().length;
+        nodeDiskBytes += RUN_BYTES_PER_OPERATION_BYTE * write.operations().data().length;
+        continue;
+      }
       long count = write.operations().getCount() + (write.action().isCreate() ? 1L : 0L);
       int pathBytes = MAX_NODES_PER_OPERATION * write.maxNodeBytes();
       nodeHeapBytes += count * Math.max(pathBytes, MIN_BYTES_PER_OPERATION);
@@ -151,26 +165,35 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     return new CommitCost(heapBytes + nodeHeapBytes, diskBytes + nodeDiskBytes, leafBytes);
   }
 
-  /** Adds the nodes that {@code maps} write, for which it reads {@code nodes}. */
-  CommitCost addNodes(List<MapFootprint> maps, NodeSource nodes) {
+  /** Adds the nodes that {@code maps} write, for which it reads {@code store} at {@code tid}. */
+  CommitCost addNodes(List<MapFootprint> maps, NodeCachingStore store, long tid) {
+    NodeSource nodes = store.viewNodes(tid);
+    long runBytes = 0;
+    long deletedCount = 0;
     UpdateEstimate estimate = new UpdateEstimate();
     long operationBytes = 0;
     for (MapFootprint map : maps) {
+      if (map.isRunMap() || store.getRuns().isRunMap(map.rootOid())) {
+        runBytes += RUN_BYTES_PER_OPERATION_BYTE * map.write().operations().data().length;
+        deletedCount += store.getRuns().countDeletedObjects(map.rootOid(), tid, map.write());
+        continue;
+      }
       estimate.addWrite(nodes, map.rootOid(), map.write());
       operationBytes += map.write().operations().data().length;
     }
-    long nodeCount = estimate.getWrittenNodeCount() + estimate.getDeletedNodeCount();
+    deletedCount += estimate.getDeletedNodeCount();
+    long nodeCount = estimate.getWrittenNodeCount() + deletedCount;
     return new CommitCost(
         heapBytes
+            + runBytes
             + estimate.getRewrittenBytes()
             + estimate.getMaxUnsplitBytes()
             + NODE_HEAP_BYTES * nodeCount,
         // A node's envelope repeats its entries' references, which may be nearly all of them.
         diskBytes
+            + runBytes
             + 2 * (estimate.getRewrittenBytes() + operationBytes)
             + NODE_DISK_BYTES * nodeCount,
-        leafBytes
-            + estimate.getStoredLeafBytes()
-            + CLEARED_LEAF_BYTES * estimate.getDeletedNodeCount());
+        leafBytes + estimate.getStoredLeafBytes() + CLEARED_LEAF_BYTES * deletedCount);
   }
 }

@@ -43,6 +43,9 @@ final class DanglingReferences {
     }
     NodeSource nodes = store.viewNodes(tid);
     for (MapFootprint map : footprint.maps()) {
+      if (store.getRuns().isRunMap(map.rootOid())) {
+        continue; // Its entries have no references.
+      }
       KeyOperations operations = map.write().operations();
       boolean created = map.write().action().isCreate();
       for (int index = 0; index < operations.getCount(); index++) {
@@ -64,7 +67,9 @@ final class DanglingReferences {
     }
     references.gainedTargets.removeIf((long oid) -> references.countChanges.get(oid) <= 0);
     for (MapFootprint map : footprint.maps()) {
-      if (map.writesEveryKey() && !map.write().action().isCreate()) {
+      if (map.writesEveryKey()
+          && !map.write().action().isCreate()
+          && !store.getRuns().isRunMap(map.rootOid())) {
         references.subtractSubtree(nodes, map.rootOid());
       }
     }

@@ -32,7 +32,7 @@ public record DecodedRequest(
   public static DecodedRequest decode(
       PrimaryRequest message, RequestSize size, ValidationContext context) {
     List<MapFootprint> maps = new ArrayList<>(0);
-    String error = RequestChecks.findError(message, maps);
+    String error = RequestChecks.findError(message, maps, context.store()::getCurrentKind);
     if (error != null) {
       return createRefused(new Refused(ErrorCode.INVALID_REQUEST, error));
     }

@@ -64,7 +64,7 @@ final class DiskValidation {
         rejection = findDanglingReference(versions);
       }
       if (rejection == null && countsNodes) {
-        cost = cost.addNodes(footprint.maps(), store.viewNodes(context.state().get().getLastTid()));
+        cost = cost.addNodes(footprint.maps(), store, context.state().get().getLastTid());
       }
     } catch (MalformedTreeException e) {
       rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
@@ -87,7 +87,7 @@ final class DiskValidation {
       if (refusal != null) {
         return refusal;
       }
-      Conflict conflict = belowKeyFloor ? validation.findNewerLeaf(context.changeLog()) : null;
+      Conflict conflict = belowKeyFloor ? validation.findNewerWrite(context.changeLog()) : null;
       if (conflict == null && !footprint.readsVerified()) {
         conflict = validation.findCacheFault();
       }
@@ -151,7 +151,7 @@ final class DiskValidation {
   }
 
   private StoredMapValidation createMapValidation(MapFootprint map) {
-    return new StoredMapValidation(
+    return StoredMapValidation.create(
         store, context.state().get().getLastTid(), map, vote.snapshotTid());
   }
 

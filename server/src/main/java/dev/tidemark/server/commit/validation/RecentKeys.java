@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecentKeys {
   private static final int GENERATION_COUNT = 32;
 
-  /** A key's ID and TID in a hash table that is half full, and its operation's offset. */
-  private static final int KEY_BYTES = 36;
+  /** A key's ID and TID in a hash table that is half full. */
+  private static final int KEY_BYTES = 32;
 
   private static final int WRITE_BYTES = 128;
 
@@ -136,7 +136,10 @@ public final class RecentKeys {
     }
     KeyOperations operations = map.write().operations();
     long writeBytes =
-        WRITE_BYTES + operations.data().length + (long) KEY_BYTES * operations.getCount();
+        WRITE_BYTES
+            + operations.data().length
+            + (long) Integer.BYTES * operations.getCount()
+            + (long) KEY_BYTES * map.keyIds().length;
     if (writeBytes > getCapacityFor(tid)) {
       raiseFloor(tid);
       return;

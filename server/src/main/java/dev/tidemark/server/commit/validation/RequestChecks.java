@@ -7,12 +7,14 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.tree.MalformedTreeException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that need no state, made on the thread that received it. */
@@ -20,10 +22,11 @@ public final class RequestChecks {
   private RequestChecks() {}
 
   /** Returns what is wrong with {@code request}, or null. Adds its map writes to {@code maps}. */
-  public static @Nullable String findError(PrimaryRequest request, List<MapFootprint> maps) {
+  public static @Nullable String findError(
+      PrimaryRequest request, List<MapFootprint> maps, LongFunction<ObjectKind> currentKinds) {
     return switch (request) {
-      case Vote vote -> findVoteError(vote, maps);
-      case Reserve reserve -> findReserveError(reserve, maps);
+      case Vote vote -> findVoteError(vote, maps, currentKinds);
+      case Reserve reserve -> findReserveError(reserve, maps, currentKinds);
       case AllocateOids(int count, long minimumOid, _)
           when count < 0
               || count > Limits.MAX_COMMIT_OBJECTS
@@ -35,7 +38,8 @@ public final class RequestChecks {
     };
   }
 
-  private static @Nullable String findReserveError(Reserve reserve, List<MapFootprint> maps) {
+  private static @Nullable String findReserveError(
+      Reserve reserve, List<MapFootprint> maps, LongFunction<ObjectKind> currentKinds) {
     if (reserve.reservationId() == 0) {
       return "reservationId must not be 0";
     }
@@ -57,7 +61,7 @@ public final class RequestChecks {
       byte[] envelope = write.envelope();
       String error =
           envelope != null && Envelope.isIntact(envelope) && write.isMapWrite()
-              ? findMapWriteError(write, maps)
+              ? findMapWriteError(write, maps, currentKinds)
               : "they are not an intact map write";
       if (error != null) {
         return "The reserved keys of map " + write.oid() + " are malformed: " + error;
@@ -66,7 +70,8 @@ public final class RequestChecks {
     return null;
   }
 
-  private static @Nullable String findVoteError(Vote vote, List<MapFootprint> maps) {
+  private static @Nullable String findVoteError(
+      Vote vote, List<MapFootprint> maps, LongFunction<ObjectKind> currentKinds) {
     long[] checkedOids = vote.checkedOids();
     if (vote.writes().isEmpty() && checkedOids.length == 0) {
       return "A vote needs a write or a read check";
@@ -104,7 +109,7 @@ public final class RequestChecks {
         return "Object " + write.oid() + " fails its checksum";
       }
       if (write.isMapWrite()) {
-        String error = findMapWriteError(write, maps);
+        String error = findMapWriteError(write, maps, currentKinds);
         if (error != null) {
           return "The operations on map " + write.oid() + " are malformed: " + error;
         }
@@ -135,9 +140,10 @@ public final class RequestChecks {
     return null;
   }
 
-  private static @Nullable String findMapWriteError(Write write, List<MapFootprint> maps) {
+  private static @Nullable String findMapWriteError(
+      Write write, List<MapFootprint> maps, LongFunction<ObjectKind> currentKinds) {
     try {
-      maps.add(MapFootprint.decodeChecked(write));
+      maps.add(MapFootprint.decodeChecked(write, currentKinds));
       return null;
     } catch (MalformedTreeException | IllegalArgumentException | BufferUnderflowException e) {
       return String.valueOf(e.getMessage());

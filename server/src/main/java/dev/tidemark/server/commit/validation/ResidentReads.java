@@ -4,6 +4,7 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.run.NotResidentException;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.RequiredNodes;
@@ -38,7 +39,7 @@ final class ResidentReads {
         return false;
       }
       readCount += map.write().reads().size();
-      operationCount += map.keyIds().length;
+      operationCount += map.isRunMap() ? 0 : map.keyIds().length;
     }
     long publishedTid = context.state().get().getLastTid();
     if (readCount > MAX_READS
@@ -50,17 +51,25 @@ final class ResidentReads {
     NodeSource nodes = store.viewResidentNodes(publishedTid);
     try {
       for (MapFootprint map : maps) {
-        if (map.write().reads().isEmpty() && map.keyIds().length == 0) {
+        if (map.write().action().isCreate()
+            || (map.write().reads().isEmpty() && map.write().isReadOnly())) {
+          continue;
+        }
+        if (store.getRuns().isRunMap(map.rootOid())) {
+          if (!new StoredRunValidation(store.getRuns(), publishedTid, map, vote.snapshotTid())
+              .isVerifiedInMemory()) {
+            return false;
+          }
           continue;
         }
         if (!isOwnedRoot(store, map.rootOid(), publishedTid)
             || !map.matchesNodeBytes(nodes)
-            || !map.matchesReads(nodes)) {
+            || !map.matchesReads(key -> nodes.findEntry(map.rootOid(), key))) {
           return false;
         }
         store.readRequiredNodes(publishedTid, map.rootOid(), map.write(), /* blocking= */ false);
       }
-    } catch (NodeCachingStore.NotResidentException
+    } catch (NotResidentException
         | MalformedTreeException
         | DamagedRecordException
         | UncheckedIOException _) {

@@ -157,6 +157,12 @@ final class VoteValidation {
           "Map %s has uncached=%s, but its handle has uncached=%s"
               .formatted(rootOid, kind.isUncached(), map.uncached()));
     }
+    if (kind == ObjectKind.RUN_ROOT && !map.isRunMap() && !map.write().operations().fitsRunMap()) {
+      return new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "The operations on map %s are malformed: %s"
+              .formatted(rootOid, MapFootprint.RUN_MAP_RESTRICTION));
+    }
     return kind.isRoot()
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ class RequestChecksTest {
             0,
             true,
             0),
-        new ArrayList<>());
+        new ArrayList<>(),
+        _ -> ObjectKind.PLAIN);
   }
 }

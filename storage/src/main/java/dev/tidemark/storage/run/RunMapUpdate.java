@@ -1,0 +1,258 @@
+package dev.tidemark.storage.run;
+
+import dev.tidemark.base.Invariant;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MapWrite;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One commit's write of one run map. Its results are part of the log's format. */
+final class RunMapUpdate {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunMapUpdate.class);
+
+  private final RunStore runs;
+  private final long rootOid;
+  private final long tid;
+  private final long previousTid;
+  private final RunChanges changes;
+  private final boolean skipsDamage;
+
+  RunMapUpdate(
+      RunStore runs,
+      long rootOid,
+      long tid,
+      long previousTid,
+      RunChanges changes,
+      boolean skipsDamage) {
+    this.runs = runs;
+    this.rootOid = rootOid;
+    this.tid = tid;
+    this.previousTid = previousTid;
+    this.changes = changes;
+    this.skipsDamage = skipsDamage;
+  }
+
+  /** Reads the state of a stored map, and starts its pending merges again. */
+  RunMapState resumeMap() {
+    RunMapState state = RunMapState.readState(createReader(RunReader.Mode.BLOCKING));
+    startTasks(state);
+    return state;
+  }
+
+  /** Creates, clears or deletes the map. Returns its new state, or null after a delete. */
+  @Nullable RunMapState resetMap(MapWrite write) {
+    long tick = write.action().isCreate() ? 0 : deleteContents();
+    if (write.action() == MapWrite.Action.DELETE) {
+      changes.deleteObject(rootOid);
+      return null;
+    }
+    long leafOid = changes.createObject(BufferNode.createLeaf(List.of()).encodeEnvelope(rootOid));
+    BufferNode top =
+        new BufferNode(
+            1, List.of(new BufferNode.Child(OperationSource.NO_BYTES, leafOid)), List.of());
+    int slotCount = RunLimits.fromNodeBytes(write.maxNodeBytes()).computeSlotCount(0);
+    LogTable table = createTable(slotCount, tick + 1);
+    RunRoot root =
+        new RunRoot(write.maxNodeBytes(), tick + 1, top, List.of(table), List.of(), List.of());
+    changes.writeObject(rootOid, root.encodeEnvelope());
+    return new RunMapState(root);
+  }
+
+  /** Writes {@code operations} into the next slots, and starts new tables as needed. */
+  void appendOperations(RunMapState state, KeyOperations operations) {
+    RunLimits limits = RunLimits.fromNodeBytes(state.root.maxNodeBytes());
+    for (int start = 0, end; start < operations.getCount(); start = end) {
+      if (state.slotCount == state.root.tables().getLast().capacity()
+          || state.tableBytes >= limits.getTableBytes()) {
+        advanceTick(state, limits);
+      }
+      int found =
+          Arrays.binarySearch(
+              operations.offsets(), operations.offsets()[start] + limits.getSlotBytes());
+      end = Math.min(operations.getCount(), found >= 0 ? found : -found - 1);
+      appendSlot(state, operations.sliceOperations(start, end));
+    }
+  }
+
+  private void appendSlot(RunMapState state, KeyOperations operations) {
+    LogTable table = state.root.tables().getLast();
+    int index = state.slotCount++;
+    state.tableBytes += operations.data().length;
+    Slot slot = new Slot(table.generation(), state.tableBytes, operations);
+    changes.writeObject(table.firstOid() + index, slot.encodeEnvelope(table, index, rootOid));
+    TableContents contents =
+        index == 0 ? runs.cache.getOrAddTable(table) : runs.cache.findTable(table);
+    if (contents == null) {
+      return;
+    }
+    contents.appendSlot(index, tid, operations);
+    runs.cache.updateTableSize(table);
+    if (index + 1 < table.capacity()) {
+      // Saves readers the load of the next slot. In a replay, a later commit may have written it.
+      long nextSlotTid = runs.store.getCurrentTid(table.firstOid() + index + 1);
+      if (nextSlotTid > 0 && nextSlotTid <= previousTid) {
+        contents.recordUnusedSlot(index + 1, nextSlotTid);
+      }
+    }
+  }
+
+  /** Seals the newest table, installs what is due, and starts further merges and a new table. */
+  private void advanceTick(RunMapState state, RunLimits limits) {
+    RunRoot root = state.root;
+    long tick = root.tick() + 1;
+    RunReader reader = createReader(RunReader.Mode.BLOCKING);
+    NodeEditor editor = new NodeEditor(reader, changes, limits, root.top());
+
+    List<LogTable> tables = new ArrayList<>(root.tables());
+    tables.add(tables.removeLast().withSealedCount(state.slotCount));
+    List<LogTable> flushedTables = new ArrayList<>();
+    while (tables.size() > RunLimits.FLUSH_DELAY_TICKS
+        && tryFlushTable(state, tables.getFirst(), editor, limits)) {
+      flushedTables.add(tables.removeFirst());
+    }
+    tables.add(replaceTables(flushedTables, limits.computeSlotCount(tick), tick));
+
+    List<Merge> merges = new ArrayList<>();
+    for (Merge merge : root.merges()) {
+      if (merge.dueTick() > tick) {
+        merges.add(merge);
+      } else {
+        var _ =
+            tryStep(
+                () ->
+                    editor.installMerge(
+                        merge,
+                        node -> takeResult(state, merge, () -> computeMerge(merge, node, limits))));
+      }
+    }
+    List<NodePath> candidates = new ArrayList<>();
+    for (NodeAddress address : editor.listChangedNodes(root.waitingNodes())) {
+      var _ = tryStep(() -> candidates.add(editor.findNode(address)));
+    }
+    MergePlanner.Plan plan = new MergePlanner(limits).planMerges(candidates, merges, tick);
+    merges.addAll(plan.merges());
+
+    state.root =
+        new RunRoot(
+            root.maxNodeBytes(), tick, editor.getTop(), tables, merges, plan.waitingNodes());
+    state.slotCount = 0;
+    state.tableBytes = 0;
+    changes.writeObject(rootOid, state.root.encodeEnvelope());
+    startTasks(state);
+  }
+
+  private boolean tryFlushTable(
+      RunMapState state, LogTable table, NodeEditor editor, RunLimits limits) {
+    return tryStep(
+        () -> editor.installFlush(takeResult(state, table, () -> computeFlush(table, limits))));
+  }
+
+  /** Returns false if {@code step}, which reads before it writes, was skipped for damage. */
+  private boolean tryStep(Runnable step) {
+    try {
+      step.run();
+      return true;
+    } catch (DamagedRecordException damage) {
+      if (!skipsDamage) {
+        throw damage;
+      }
+      LOGGER.warn("A merge in map {} is skipped: {}", rootOid, damage.getMessage());
+      return false;
+    }
+  }
+
+  /** Returns a table of {@code slotCount} slots: one of {@code flushedTables} if possible. */
+  private LogTable replaceTables(List<LogTable> flushedTables, int slotCount, long generation) {
+    LogTable reused = null;
+    for (LogTable table : flushedTables) {
+      if (reused == null && table.capacity() == slotCount) {
+        reused = new LogTable(table.firstOid(), slotCount, generation, 0);
+      } else {
+        Arrays.stream(table.listOids(0, table.capacity())).forEach(changes::deleteObject);
+      }
+    }
+    return reused != null ? reused : createTable(slotCount, generation);
+  }
+
+  private LogTable createTable(int slotCount, long generation) {
+    LogTable table = new LogTable(changes.allocateOid(), slotCount, generation, 0);
+    for (int index = 0; index < slotCount; index++) {
+      long oid = index == 0 ? table.firstOid() : changes.allocateOid();
+      Invariant.check(
+          oid == table.firstOid() + index,
+          "the OIDs of a table are consecutive",
+          oid,
+          table.firstOid());
+      changes.writeObject(oid, Slot.UNUSED.encodeEnvelope(table, index, rootOid));
+    }
+    return table;
+  }
+
+  private void startTasks(RunMapState state) {
+    RunRoot root = state.root;
+    RunLimits limits = RunLimits.fromNodeBytes(root.maxNodeBytes());
+    state.taskBytes = 0;
+    for (LogTable table : root.tables().subList(0, root.tables().size() - 1)) {
+      state.taskBytes +=
+          (long) limits.getTableBytes()
+              * table.capacity()
+              / limits.computeSlotCount(Long.MAX_VALUE);
+      startTask(state, table, () -> computeFlush(table, limits));
+    }
+    RunReader reader = createReader(RunReader.Mode.BLOCKING);
+    for (Merge merge : root.merges()) {
+      var _ =
+          tryStep(
+              () -> {
+                BufferNode node = NodePath.findNode(reader, root.top(), merge.address()).node();
+                state.taskBytes += Run.sumRuns(node.runs(), Run::sizeBytes);
+                startTask(state, merge, () -> computeMerge(merge, node, limits));
+              });
+    }
+  }
+
+  private void startTask(RunMapState state, Object key, Supplier<RunMerger.Result> computation) {
+    if (!state.tasks.containsKey(key)) {
+      MergeTask task = new MergeTask(computation);
+      state.tasks.put(key, task);
+      runs.parallelReads.executor().execute(task);
+    }
+  }
+
+  private RunMerger.Result takeResult(
+      RunMapState state, Object key, Supplier<RunMerger.Result> computation) {
+    MergeTask task = state.tasks.remove(key);
+    RunMerger.Result result = task == null ? null : task.awaitResult();
+    return result != null ? result : computation.get();
+  }
+
+  private RunMerger.Result computeFlush(LogTable table, RunLimits limits) {
+    return new RunMerger(createReader(RunReader.Mode.MERGING), limits)
+        .flushTable(table, runs.cache.findTable(table));
+  }
+
+  private RunMerger.Result computeMerge(Merge merge, BufferNode node, RunLimits limits) {
+    return new RunMerger(createReader(RunReader.Mode.MERGING), limits).mergeRuns(merge, node);
+  }
+
+  /** Deletes everything but the root, and returns the map's tick. */
+  private long deleteContents() {
+    RunReader reader = new RunReader(runs, rootOid, previousTid, RunReader.Mode.BLOCKING);
+    List<RunRoot> roots = new ArrayList<>(1);
+    if (!tryStep(() -> roots.add(reader.readRoot()))) {
+      return 0;
+    }
+    new RunMapWalker(reader, skipsDamage, changes::deleteObject).visitMap(roots.getFirst());
+    return roots.getFirst().tick();
+  }
+
+  private RunReader createReader(RunReader.Mode mode) {
+    return new RunReader(runs, rootOid, previousTid, mode, changes.envelopes, () -> {});
+  }
+}

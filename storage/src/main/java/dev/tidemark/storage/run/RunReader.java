@@ -1,0 +1,233 @@
+package dev.tidemark.storage.run;
+
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Version;
+import dev.tidemark.storage.DamagedRecordException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the objects of one run map at one TID. It belongs to one thread. */
+final class RunReader {
+
+  /** How a reader treats the disk and the cache. */
+  enum Mode {
+    /** Throws a {@link NotResidentException} instead of waiting for the disk. */
+    RESIDENT,
+    BLOCKING,
+    /** For merges: adds only nodes to the cache, and reports damage to the {@link RunStore}. */
+    MERGING
+  }
+
+  private final RunStore runs;
+  private final long rootOid;
+  private final long tid;
+  private final Mode mode;
+
+  /** The envelopes that a commit after {@link #tid} has written so far. They take precedence. */
+  private final Map<Long, byte[]> pendingEnvelopes;
+
+  private final Runnable readListener;
+  private final Long2ObjectMap<Version> prefetchedVersions = new Long2ObjectOpenHashMap<>(0);
+
+  /** {@code readListener} runs before each read of the store or of a block, and may throw. */
+  RunReader(
+      RunStore runs,
+      long rootOid,
+      long tid,
+      Mode mode,
+      Map<Long, byte[]> pendingEnvelopes,
+      Runnable readListener) {
+    this.runs = runs;
+    this.rootOid = rootOid;
+    this.tid = tid;
+    this.mode = mode;
+    this.pendingEnvelopes = pendingEnvelopes;
+    this.readListener = readListener;
+  }
+
+  /** Creates a reader of only stored versions, with no listener. */
+  RunReader(RunStore runs, long rootOid, long tid, Mode mode) {
+    this(runs, rootOid, tid, mode, Map.of(), () -> {});
+  }
+
+  long getRootOid() {
+    return rootOid;
+  }
+
+  long getTid() {
+    return tid;
+  }
+
+  boolean isBlocking() {
+    return mode != Mode.RESIDENT;
+  }
+
+  /** Returns the kind of the root's version, or null unless that is the root of a run map. */
+  @Nullable ObjectKind findRootKind() {
+    // Only the roots that the servers own are cached.
+    if (runs.cache.findObject(rootOid, tid) instanceof RunRoot) {
+      return ObjectKind.RUN_ROOT;
+    }
+    Version version = loadVersion(rootOid);
+    byte[] envelope = version.envelope();
+    if (envelope == null || !RunMapChecker.isRunObject(envelope)) {
+      return null;
+    }
+    prefetchedVersions.put(rootOid, version);
+    return Envelope.getKind(envelope);
+  }
+
+  RunRoot readRoot() {
+    return readObject(rootOid, PayloadType.ROOT, RunRoot.class, true);
+  }
+
+  /** Returns the child {@code index} of {@code parent}. */
+  BufferNode readChild(BufferNode parent, int index) {
+    BufferNode child =
+        readObject(parent.children().get(index).oid(), PayloadType.NODE, BufferNode.class, true);
+    PayloadReader.checkCondition(
+        child.level() == parent.level() - 1, "a node is not one level below its parent");
+    return child;
+  }
+
+  RunIndex readIndex(Run run) {
+    return readObject(run.indexOid(), PayloadType.INDEX, RunIndex.class, mode != Mode.MERGING);
+  }
+
+  /** Returns the indexes of {@code runList}, which it reads in parallel. */
+  List<RunIndex> readIndexes(List<Run> runList) {
+    if (isBlocking()) {
+      prefetchObjects(runList.stream().mapToLong(Run::indexOid).toArray());
+    }
+    List<RunIndex> indexes = new ArrayList<>(runList.size());
+    runList.forEach(run -> indexes.add(readIndex(run)));
+    return indexes;
+  }
+
+  RunBlock readBlock(long oid) {
+
+    readListener.run();
+    return readObject(oid, PayloadType.BLOCK, RunBlock.class, mode != Mode.MERGING);
+  }
+
+  Slot readSlot(long oid) {
+    return readObject(oid, PayloadType.SLOT, Slot.class, false);
+  }
+
+  /** Appends to {@code contents} the slots of {@code table} that it lacks at this TID. */
+  void completeTable(LogTable table, TableContents contents) {
+    int endIndex = table.sealedCount() > 0 ? table.sealedCount() : table.capacity();
+    int firstIndex = contents.getSlotCount();
+    int index = firstIndex;
+    try {
+      for (int prefetchedCount = index + 1;
+          index < endIndex && !contents.isCompleteAt(index, tid, runs.store);
+          index = Math.max(index + 1, contents.getSlotCount())) {
+        if (index >= prefetchedCount && isBlocking()) {
+          prefetchedCount = Math.min(endIndex, index + 4 * (index - firstIndex));
+          prefetchObjects(table.listOids(index, prefetchedCount));
+        }
+        Version version = loadVersion(table.firstOid() + index);
+        Slot slot = (Slot) PayloadType.SLOT.decodeEnvelope(version.oid(), version.envelope());
+        if (slot.generation() != table.generation()) {
+          contents.recordUnusedSlot(index, version.startTid());
+          break;
+        }
+        contents.appendSlot(index, version.startTid(), slot.operations());
+      }
+    } finally {
+      if (index > firstIndex) {
+        prefetchedVersions.clear();
+        runs.cache.updateTableSize(table);
+      }
+    }
+  }
+
+  /** Loads {@code oids} for the reads that follow, in parallel where they need the disk. */
+  void prefetchObjects(long[] oids) {
+    if (oids.length < 2 || !isBlocking()) {
+      return;
+    }
+    LongArrayList missingOids = new LongArrayList();
+    for (long oid : oids) {
+      if (!pendingEnvelopes.containsKey(oid) && runs.cache.findObject(oid, tid) == null) {
+        Version version = runs.store.loadIfResident(oid, tid);
+        if (version == null) {
+          missingOids.add(oid);
+        } else {
+          prefetchedVersions.put(oid, version);
+        }
+      }
+    }
+    @Nullable Version[] versions = new Version[missingOids.size()];
+    runs.parallelReads.forEachIndex(
+        versions.length, index -> versions[index] = loadIfReadable(missingOids.getLong(index)));
+    for (Version version : versions) {
+      if (version != null) {
+        prefetchedVersions.put(version.oid(), version);
+      }
+    }
+  }
+
+  /** Only the read that needs an object reports that it is damaged. */
+  private @Nullable Version loadIfReadable(long oid) {
+    try {
+      return runs.store.load(oid, tid);
+    } catch (DamagedRecordException _) {
+      recordDamage(oid);
+      return null;
+    }
+  }
+
+  private <T> T readObject(long oid, PayloadType type, Class<T> decodedType, boolean addsToCache) {
+    byte[] pending = pendingEnvelopes.isEmpty() ? null : pendingEnvelopes.get(oid);
+    if (pending != null) {
+      return decodedType.cast(type.decodeEnvelope(oid, pending));
+    }
+    Object cached = runs.cache.findObject(oid, tid);
+    if (decodedType.isInstance(cached)) {
+      return decodedType.cast(cached);
+    }
+    Version version = loadVersion(oid);
+    Object decoded = type.decodeEnvelope(oid, version.envelope());
+    byte[] envelope = Objects.requireNonNull(version.envelope());
+    if (addsToCache
+        && (type != PayloadType.ROOT || Envelope.getKind(envelope) == ObjectKind.RUN_ROOT)) {
+      int plainBytes = Compression.getExpandedBytes(envelope);
+      boolean isCompact = type == PayloadType.BLOCK || type == PayloadType.INDEX;
+      runs.cache.addObject(version, decoded, isCompact ? plainBytes : 4 * plainBytes);
+    }
+    return decodedType.cast(decoded);
+  }
+
+  private Version loadVersion(long oid) {
+    readListener.run();
+    Version version = prefetchedVersions.remove(oid);
+    try {
+      if (version == null) {
+        version = isBlocking() ? runs.store.load(oid, tid) : runs.store.loadIfResident(oid, tid);
+      }
+    } catch (DamagedRecordException damage) {
+      recordDamage(oid);
+      throw damage;
+    }
+    if (version == null) {
+      throw new NotResidentException();
+    }
+    return version;
+  }
+
+  private void recordDamage(long oid) {
+    if (mode == Mode.MERGING) {
+      runs.recordDamagedInput(rootOid, oid);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.storage.run;
+
+import dev.tidemark.storage.StoreReader;
+import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.TreeEntry;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * The first slots of one generation of a {@link LogTable}, with a hash index of their terms. Apply
+ * appends each slot as it writes it, and a reader appends those that it had to load. Thread-safe;
+ * readers take no lock.
+ */
+final class TableContents {
+  private static final int SLOT_BYTES = 128;
+  private static final int BUCKETS_PER_SLOT = 16;
+
+  /** The numbers that {@link IndexedSlot#terms} has for each term. */
+  private static final int FIELD_COUNT = 4;
+
+  private static final int NO_LINK = -1;
+
+  /** A link is a slot's index, above the index of a term in that slot. */
+  private static final int TERM_BITS = 20;
+
+  /**
+   * A used slot.
+   *
+   * @param terms for each term its hash, the start and end of its operations, and the link to the
+   *     previous term of its bucket
+   */
+  private record IndexedSlot(long tid, KeyOperations operations, int[] terms) {}
+
+  /** The version of the slot {@code index} that has {@code startTid} is not of this generation. */
+  private record UnusedSlot(int index, long startTid) {}
+
+  private final long firstOid;
+  private final IndexedSlot[] slots;
+
+  /** One more than the link to the newest term of each bucket. */
+  private final AtomicIntegerArray buckets;
+
+  private volatile int slotCount;
+  private volatile long sizeBytes;
+  private volatile UnusedSlot unusedSlot = new UnusedSlot(-1, 0);
+
+  TableContents(LogTable table) {
+    firstOid = table.firstOid();
+    slots = new IndexedSlot[table.capacity()];
+    buckets =
+        new AtomicIntegerArray(
+            Integer.highestOneBit(Math.max(64, slots.length) * BUCKETS_PER_SLOT));
+    sizeBytes = (long) Integer.BYTES * (slots.length + buckets.length());
+  }
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns whether no slot beyond the first {@code count} can be used at {@code tid}. */
+  boolean isCompleteAt(int count, long tid, StoreReader store) {
+    if (count == slots.length || (count > 0 && slots[count - 1].tid > tid)) {
+      return true;
+    }
+    UnusedSlot unused = unusedSlot;
+    return unused.index == count && store.getCurrentTid(firstOid + count) == unused.startTid;
+  }
+
+  void recordUnusedSlot(int index, long startTid) {
+    unusedSlot = new UnusedSlot(index, startTid);
+  }
+
+  /** Adds the slot {@code index}, unless it is not the next one. */
+  synchronized void appendSlot(int index, long tid, KeyOperations operations) {
+    if (index != slotCount) {
+      return;
+    }
+    int[] terms = findTerms(operations);
+    slots[index] = new IndexedSlot(tid, operations, terms);
+    for (int field = 0; field < terms.length; field += FIELD_COUNT) {
+      int bucket = terms[field] & (buckets.length() - 1);
+      terms[field + 3] = buckets.getPlain(bucket) - 1;
+      buckets.setRelease(bucket, ((index << TERM_BITS) | (field / FIELD_COUNT)) + 1);
+    }
+    sizeBytes =
+        sizeBytes
+            + SLOT_BYTES
+            + operations.data().length
+            + (long) Integer.BYTES * (operations.getCount() + terms.length);
+    slotCount = index + 1;
+  }
+
+  /** Adds a source for each slot that is used at {@code tid}, the oldest first. */
+  void collectSources(long tid, boolean descending, List<OperationSource> sources) {
+    for (int index = 0, count = slotCount; index < count && slots[index].tid <= tid; index++) {
+      KeyOperations operations = slots[index].operations;
+      sources.add(new SlotSource(operations, 0, operations.getCount(), descending));
+    }
+  }
+
+  /** Like {@link #collectSources}, for only the operations whose term has {@code termHash}. */
+  void collectTermSources(
+      long termHash, long tid, boolean descending, List<OperationSource> sources) {
+    int hash = (int) termHash;
+    int firstIndex = sources.size();
+    for (int link = buckets.getAcquire(hash & (buckets.length() - 1)) - 1; link != NO_LINK; ) {
+      IndexedSlot slot = slots[link >>> TERM_BITS];
+      int field = FIELD_COUNT * (link & ((1 << TERM_BITS) - 1));
+      if (slot.terms[field] == hash && slot.tid <= tid) {
+        sources.add(
+            new SlotSource(
+                slot.operations, slot.terms[field + 1], slot.terms[field + 2], descending));
+      }
+      link = slot.terms[field + 3];
+    }
+    Collections.reverse(sources.subList(firstIndex, sources.size()));
+  }
+
+  private static int[] findTerms(KeyOperations operations) {
+    byte[] data = operations.data();
+    int[] terms = new int[FIELD_COUNT * operations.getCount()];
+    int size = 0;
+    int termOffset = 0;
+    int termLength = 0;
+    for (int index = 0; index < operations.getCount(); index++) {
+      int offset = operations.getKeyOffset(index);
+      int length = Terms.findTermLength(data, offset, operations.getKeyLength(index));
+      if (length == 0) {
+        continue;
+      }
+      if (length != termLength
+          || TreeEntry.compareBytes(data, offset, length, data, termOffset, length) != 0) {
+        termOffset = offset;
+        termLength = length;
+        terms[size] = (int) Terms.computeHash(data, offset, length);
+        terms[size + 1] = index;
+        size += FIELD_COUNT;
+      }
+      terms[size - FIELD_COUNT + 2] = index + 1;
+    }
+    return size == terms.length ? terms : Arrays.copyOf(terms, size);
+  }
+}
