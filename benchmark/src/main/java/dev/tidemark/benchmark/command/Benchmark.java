@@ -14,6 +14,7 @@ import dev.tidemark.benchmark.setup.LoadOptions;
 import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.setup.ServerOptions.Servers;
 import dev.tidemark.benchmark.workload.Dataset;
+import dev.tidemark.benchmark.workload.ReadPattern;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.server.command.Commands;
@@ -76,6 +77,19 @@ public final class Benchmark {
   private double writeSkew;
 
   @Option(
+      names = "--working-sets",
+      defaultValue = "1",
+      paramLabel = "COUNT",
+      description = "Sets of clients that read different leaves. Default: 1.")
+  private int workingSetCount;
+
+  @Option(
+      names = "--shift-interval",
+      paramLabel = "DURATION",
+      description = "Time after which other leaves become popular. Default: never.")
+  private Duration shiftInterval = Duration.ZERO;
+
+  @Option(
       names = "--size-factor",
       paramLabel = "FACTOR",
       description = "Multiplies the mean object sizes. Default: 1, or the database's.")
@@ -126,6 +140,12 @@ public final class Benchmark {
         objectCount == null || objectCount >= Dataset.MIN_OBJECTS,
         "--objects must be at least " + Dataset.MIN_OBJECTS);
     Options.require(readSkew >= 0 && readSkew <= 3, "--read-skew must be from 0 to 3");
+    Options.require(
+        workingSetCount >= 1 && workingSetCount <= load.getClientCount(),
+        "--working-sets must be from 1 to --clients");
+    Options.require(
+        shiftInterval.isZero() || shiftInterval.toMillis() >= 1,
+        "--shift-interval must be at least 1ms");
     Options.require(writeSkew >= 0 && writeSkew <= 1.5, "--write-skew must be from 0 to 1.5");
     Options.require(
         sizeFactor == null || (sizeFactor > 0 && sizeFactor <= 100),
@@ -191,7 +211,13 @@ public final class Benchmark {
     log.accept(
         "connecting %s clients with caches of %s to a database of %s"
             .formatted(size, Units.formatBytes(capacityBytes), Units.formatBytes(databaseBytes)));
-    Workload workload = new VandelWorkload(dataset, load.getSeed(), readSkew, writeSkew);
+    Workload workload =
+        new VandelWorkload(
+            dataset,
+            load.getSeed(),
+            readSkew,
+            writeSkew,
+            ReadPattern.create(load.getClientCount(), workingSetCount, shiftInterval));
     List<Measurement> measurements = new ArrayList<>();
     try (Fleet fleet =
         new Fleet(driver, recorder, dataset, "client", firstIndex, size, capacityBytes)) {

@@ -29,14 +29,23 @@ public final class VandelWorkload implements Workload {
   private static final double CREATE_SHARE = 0.05;
 
   private final Dataset dataset;
+  private final ReadPattern pattern;
+  private final int workingSetSize;
   private final Ranking readLeaves;
   private final Ranking writtenIndexNodes;
   private final Ranking writtenContent;
 
   public VandelWorkload(Dataset dataset, long seed, double readSkew, double writeSkew) {
+    this(dataset, seed, readSkew, writeSkew, ReadPattern.SHARED);
+  }
+
+  public VandelWorkload(
+      Dataset dataset, long seed, double readSkew, double writeSkew, ReadPattern pattern) {
     this.dataset = dataset;
+    this.pattern = pattern;
+    workingSetSize = Math.max(1, dataset.getLeafCount() / pattern.workingSetCount());
     RandomGenerator seeds = new SplittableRandom(seed);
-    readLeaves = new Ranking(dataset.getLeafCount(), readSkew, seeds);
+    readLeaves = new Ranking(workingSetSize, readSkew, seeds);
     writtenIndexNodes = new Ranking(dataset.getIndexNodeCount(), writeSkew, seeds);
     writtenContent = new Ranking(dataset.getContentCount(), writeSkew, seeds);
   }
@@ -47,11 +56,16 @@ public final class VandelWorkload implements Workload {
       case RENDER -> planRender(clientIndex, random);
       case EDIT ->
           planWrite(
-              EDIT_LOADS, EDIT_WRITE_COUNTS[random.nextInt(EDIT_WRITE_COUNTS.length)], 1, random);
-      case PUBLISH -> planWrite(PUBLISH_LOADS, random.nextInt(10, 41), 1, random);
+              clientIndex,
+              EDIT_LOADS,
+              EDIT_WRITE_COUNTS[random.nextInt(EDIT_WRITE_COUNTS.length)],
+              1,
+              random);
+      case PUBLISH -> planWrite(clientIndex, PUBLISH_LOADS, random.nextInt(10, 41), 1, random);
       case REINDEX -> {
         int writeCount = random.nextInt(100, 501);
-        yield planWrite(writeCount + REINDEX_EXTRA_LOADS, writeCount, REINDEX_BATCH_SIZE, random);
+        yield planWrite(
+            clientIndex, writeCount + REINDEX_EXTRA_LOADS, writeCount, REINDEX_BATCH_SIZE, random);
       }
       case SEARCH -> throw new IllegalArgumentException("This workload has no " + type);
       case HOT_UPDATE ->
@@ -70,12 +84,13 @@ public final class VandelWorkload implements Workload {
     if (clientIndex / 10 % 4 != 3) {
       oids.add(dataset.getHotNodeOid());
     }
-    long[] readOids = fillWithWalks(oids, Math.max(1, (int) Math.round(loadCount)), random);
+    long[] readOids =
+        fillWithWalks(clientIndex, oids, Math.max(1, (int) Math.round(loadCount)), random);
     return TransactionPlan.createRead(readOids, 1, false, Duration.ZERO);
   }
 
   private TransactionPlan planWrite(
-      int loadCount, int writeCount, int batchSize, RandomGenerator random) {
+      int clientIndex, int loadCount, int writeCount, int batchSize, RandomGenerator random) {
     LongLinkedOpenHashSet updatedOids = new LongLinkedOpenHashSet(writeCount);
     IntArrayList createdSizes = new IntArrayList();
     for (int index = 0; index < writeCount; index++) {
@@ -97,16 +112,18 @@ public final class VandelWorkload implements Workload {
       }
     }
     return TransactionPlan.createWrite(
-        fillWithWalks(new LongArrayList(), loadCount - updatedOids.size(), random),
+        fillWithWalks(clientIndex, new LongArrayList(), loadCount - updatedOids.size(), random),
         updatedOids.toLongArray(),
         createdSizes.toIntArray(),
         TransactionPlan.NO_OIDS,
         batchSize);
   }
 
-  private long[] fillWithWalks(LongArrayList oids, int loadCount, RandomGenerator random) {
+  private long[] fillWithWalks(
+      int clientIndex, LongArrayList oids, int loadCount, RandomGenerator random) {
     while (oids.size() < loadCount) {
-      dataset.appendWalk(readLeaves.sampleIndex(random), oids);
+      int leaf = pattern.findLeaf(clientIndex, readLeaves.sampleIndex(random), workingSetSize);
+      dataset.appendWalk(leaf % dataset.getLeafCount(), oids);
     }
     return Arrays.copyOf(oids.elements(), loadCount);
   }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,29 @@ final class VandelWorkloadTest {
     assertThat(writes / seconds).isCloseTo(9_100, withinPercentage(2));
     assertThat(creates / writes).isCloseTo(0.05, withinPercentage(3));
     assertThat(updatedIndexNodes / (writes - creates)).isCloseTo(0.9, withinPercentage(1));
+  }
+
+  @Test
+  void workingSetsShareNoLeafAndShiftsReplaceThePopularOnes() {
+    AtomicLong shiftCount = new AtomicLong();
+    Workload divided = new VandelWorkload(dataset, 1, 2, 0, new ReadPattern(4, 2, shiftCount::get));
+
+    Set<Long> firstLeaves = sampleLeaves(divided, 0);
+
+    assertThat(sampleLeaves(divided, 1)).containsAnyElementsOf(firstLeaves);
+    assertThat(sampleLeaves(divided, 2)).doesNotContainAnyElementsOf(firstLeaves);
+    shiftCount.incrementAndGet();
+    assertThat(sampleLeaves(divided, 0)).isNotEmpty().doesNotContainAnyElementsOf(firstLeaves);
+  }
+
+  private Set<Long> sampleLeaves(Workload source, int clientIndex) {
+    return IntStream.range(0, 100)
+        .mapToObj(_ -> source.createPlan(TransactionType.RENDER, clientIndex, random).readOids())
+        .flatMapToLong(Arrays::stream)
+        .filter(oid -> oid != dataset.getHotNodeOid())
+        .filter(oid -> oid < dataset.getIndexNodeOid(dataset.getLeafCount()))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   @Test
