@@ -22,6 +22,7 @@ import dev.tidemark.objects.MigrationReport;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
@@ -115,6 +116,18 @@ class FormatFixturesTest {
         TidemarkClient client = connectClient(cluster, "empty-cache")) {
       migrateTypes(client);
       assertContentsTakeWrites(client);
+    }
+  }
+
+  @Test
+  void gcKeepsWhatTheRootsReach() {
+    try (LocalCluster cluster = restoreBackup();
+        TidemarkClient client = connectClient(cluster, "empty-cache")) {
+      // No root reaches the objects of plain bytes.
+      assertThat(client.collectGarbage(GarbageOptions.DEFAULT, _ -> {}).garbageCount())
+          .isGreaterThanOrEqualTo(FixtureContents.BYTE_OBJECT_COUNT);
+      migrateTypes(client);
+      assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
     }
   }
 

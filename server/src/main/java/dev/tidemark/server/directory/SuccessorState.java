@@ -5,7 +5,7 @@ import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
-import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
@@ -120,11 +120,13 @@ public final class SuccessorState {
     }
   }
 
-  /** Returns the lowest OID from {@code firstOid} on above which {@code store} has no object. */
+  /**
+   * Returns the lowest OID from {@code firstOid} on above which only reserved OIDs have objects.
+   */
   private static long findEndOid(ObjectStore store, long firstOid) {
     long endOid = firstOid;
     while (true) {
-      long[] oids = store.listOids(endOid, Limits.MAX_OID, OID_PAGE_COUNT);
+      long[] oids = store.listOids(endOid, GarbageOptions.FIRST_RETIRED_SET_OID, OID_PAGE_COUNT);
       if (oids.length == 0) {
         return endOid;
       }

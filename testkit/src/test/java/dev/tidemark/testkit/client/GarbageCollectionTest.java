@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -100,6 +101,34 @@ final class GarbageCollectionTest {
     assertThatThrownBy(
             () -> client.run(writer -> putEntry(writer.openMap(garbage, NodeCache.NONE), 1, 0)))
         .hasMessageContaining("deleted");
+  }
+
+  @Test
+  void keepsEveryPartOfSortedRunsAndDeletesThemWhole() {
+    MapHandle handle =
+        client.run(
+            writer -> {
+              MapHandle created = writer.createUncachedMap(8192);
+              writer.openMap(created, NodeCache.NONE).storeAsRuns();
+              writer.store(0, DATA, created.rootOid());
+              return created;
+            });
+    Random random = new Random(1);
+    for (int round = 0; round < 12; round++) {
+      client.run(
+          writer -> {
+            MapWriter map = writer.openMap(handle, NodeCache.NONE);
+            for (int index = 0; index < 5000; index++) {
+              byte[] key = new byte[100];
+              random.nextBytes(key);
+              map.put(new TreeEntry(key, DATA, new long[0]));
+            }
+          });
+      assertThat(collect(NOW).garbageCount()).isZero();
+    }
+    storeReferences(0);
+    collect(NOW);
+    assertThat(listObjects()).containsExactly(0);
   }
 
   @Test
