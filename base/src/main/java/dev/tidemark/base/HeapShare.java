@@ -34,6 +34,9 @@ public enum HeapShare {
   /** The counts, rankings and latest versions of the objects that many clients read. */
   POPULARITY(1, 64L << 20),
 
+  /** The versions that fetches read repeatedly. */
+  RECENT_VERSIONS(1, 256L << 20),
+
   /** Intact copies of damaged superseded versions. */
   REPAIRED_HISTORY(1, 128L << 20),
 
@@ -41,7 +44,7 @@ public enum HeapShare {
   NODE_CACHE(25, Long.MAX_VALUE);
 
   /** The rest is for the collector, and for the server's fixed structures. */
-  private static final int TOTAL_PERCENT = 88;
+  private static final int TOTAL_PERCENT = 89;
 
   private final int percent;
   private final long maxBytes;

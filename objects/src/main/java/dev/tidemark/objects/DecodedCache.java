@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.base.RepeatFilter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.tree.TreeNode;
@@ -73,7 +74,7 @@ final class DecodedCache implements NodeCache {
   /** Adds {@code entry} if it is large, or if its version was offered recently. */
   void offerEntry(Entry entry) {
     if (entry.weightBytes() > MAX_FILTERED_BYTES
-        || repeats.testAndAdd(entry.oid(), entry.startTid())) {
+        || repeats.recordRead(entry.oid(), entry.startTid())) {
       putEntry(entry);
     }
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps an {@link Envelope} in a compressed one. The committing client compresses once, which saves
@@ -25,6 +26,7 @@ public final class Compression {
   public static final int MAX_SMALL_BYTES = 32 << 10;
 
   private static final int MAX_READ_AHEAD_REFERENCES = 1 << 16;
+  private static final int MAX_SHORT_LIST_OIDS = 4;
   private static final int HEADER_BYTES = Envelope.HEADER_BYTES + Integer.BYTES;
   private static final LZ4Compressor COMPRESSOR = Lz4Library.FACTORY.fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR = Lz4Library.FACTORY.safeDecompressor();
@@ -94,10 +96,57 @@ public final class Compression {
    * lists, which only a read of that object reports.
    */
   public static long[] findValidReferences(byte[] envelope) {
-    return AddedReferences.streamReferences(envelope)
-        .limit(MAX_READ_AHEAD_REFERENCES)
-        .filter(oid -> oid >= 0 && oid <= Limits.MAX_OID)
-        .toArray();
+    long[] oids = findShortReferenceList(envelope);
+    return oids != null
+        ? oids
+        : AddedReferences.streamReferences(envelope)
+            .limit(MAX_READ_AHEAD_REFERENCES)
+            .filter(Compression::isValidOid)
+            .toArray();
+  }
+
+  /** Returns a valid list that needs no expansion, as a short one nearly always is; or null. */
+  private static long @Nullable [] findShortReferenceList(byte[] envelope) {
+    ByteBuffer plainPrefix = viewPlainPrefix(envelope);
+    if (plainPrefix.limit() <= Envelope.HEADER_BYTES
+        || Envelope.hasReferences(plainPrefix, MAX_SHORT_LIST_OIDS + 1)) {
+      return null;
+    }
+    try {
+      long[] oids = Envelope.getReferencedOids(plainPrefix);
+      for (long oid : oids) {
+        if (!isValidOid(oid)) {
+          return null;
+        }
+      }
+      return oids;
+    } catch (IllegalArgumentException | BufferUnderflowException _) {
+      return null;
+    }
+  }
+
+  private static boolean isValidOid(long oid) {
+    return oid >= 0 && oid <= Limits.MAX_OID;
+  }
+
+  /**
+   * Returns the start of the plain form, as far as {@code prefix} has it verbatim: in a compressed
+   * envelope, that is the first literals of the LZ4 block.
+   */
+  private static ByteBuffer viewPlainPrefix(byte[] prefix) {
+    if (prefix.length <= HEADER_BYTES
+        || Envelope.getFormat(prefix[Integer.BYTES]) != Envelope.FORMAT_LZ4) {
+      return ByteBuffer.wrap(prefix);
+    }
+    // A token's high four bits count the literals. If they are 15, more length bytes follow.
+    long literalCount = Byte.toUnsignedInt(prefix[HEADER_BYTES]) >> 4;
+    int index = HEADER_BYTES + 1;
+    for (boolean continued = literalCount == 15; continued && index < prefix.length; ) {
+      literalCount += Byte.toUnsignedInt(prefix[index]);
+      continued = prefix[index++] == -1;
+    }
+    return ByteBuffer.wrap(prefix, index, (int) Math.min(literalCount, prefix.length - index))
+        .slice();
   }
 
   /**
@@ -109,19 +158,8 @@ public final class Compression {
     if (Envelope.getChecksum(prefix) == checksum) {
       return true;
     }
-    if (prefix.length <= HEADER_BYTES
-        || Envelope.getFormat(prefix[Integer.BYTES]) != Envelope.FORMAT_LZ4) {
-      return false;
-    }
-    // A token's high four bits count the literals. If they are 15, more length bytes follow.
-    int literalCount = Byte.toUnsignedInt(prefix[HEADER_BYTES]) >> 4;
-    int index = HEADER_BYTES + 1;
-    for (boolean continued = literalCount == 15; continued && index < prefix.length; ) {
-      continued = prefix[index++] == -1;
-    }
-    return literalCount < Integer.BYTES
-        || prefix.length - index < Integer.BYTES
-        || ByteBuffer.wrap(prefix).getInt(index) == checksum;
+    ByteBuffer plainPrefix = viewPlainPrefix(prefix);
+    return plainPrefix.remaining() < Integer.BYTES || plainPrefix.getInt() == checksum;
   }
 
   /** Returns at least the length of {@link #expand(byte[])}'s result, without expanding. */

@@ -18,6 +18,15 @@ class CompressionTest {
   }
 
   @Test
+  void findsReferencesWithinAndBeyondTheFirstLiterals() {
+    for (long[] oids : new long[][] {{}, {7}, {1L << 35, 1L << 35, 1L << 35}, new long[300]}) {
+      byte[] plain = Envelope.encode(new byte[1000], oids);
+      assertThat(Compression.findValidReferences(plain)).isEqualTo(oids);
+      assertThat(Compression.findValidReferences(Compression.compress(plain))).isEqualTo(oids);
+    }
+  }
+
+  @Test
   void leavesIncompressibleDataPlain() {
     byte[] data = new byte[5000];
     new SplittableRandom(1).nextBytes(data);

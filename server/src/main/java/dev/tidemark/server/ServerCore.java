@@ -24,6 +24,7 @@ import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.server.session.SessionContext;
 import dev.tidemark.server.session.SessionGroup;
 import dev.tidemark.server.session.read.ReadQueues;
+import dev.tidemark.server.session.read.RecentVersions;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.Entry;
@@ -184,6 +185,8 @@ public final class ServerCore {
             barriers,
             router,
             () -> draining,
+            new RecentVersions(
+                environment.store(), HeapShare.RECENT_VERSIONS.getBytes(settings.heapBytes())),
             new PopularityTracker(
                 settings.heapBytes(),
                 environment.store(),

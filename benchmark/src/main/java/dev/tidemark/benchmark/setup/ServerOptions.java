@@ -24,7 +24,8 @@ public final class ServerOptions {
    */
   public record Servers(Driver driver, Runnable cacheLimiter) {}
 
-  private static final List<HeapShare> HEAP_CACHES = List.of(HeapShare.NODE_CACHE);
+  private static final List<HeapShare> HEAP_CACHES =
+      List.of(HeapShare.RECENT_VERSIONS, HeapShare.NODE_CACHE);
 
   @Option(
       names = "--servers",

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.Fetch;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.session.read.RecentVersions;
 import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
@@ -146,7 +147,7 @@ final class FetchTask implements ReadTask {
                 }
                 TreeNode node = nodes.getNode(oid);
                 if (node.level() <= read.maxNodeLevel()) {
-                  reply.addVersion(oid);
+                  reply.addVersion(oid, null);
                 }
                 return node;
               },
@@ -254,31 +255,36 @@ final class FetchTask implements ReadTask {
     void addObjects(long[] oids, int referenceDepth) {
       LongArrayList referencedOids = new LongArrayList(0);
       for (int index = 0; index < oids.length && !isFull(); index++) {
-        byte[] envelope = addVersion(oids[index]);
-        if (envelope != null && referenceDepth > 0 && referencedOids.size() < MAX_READ_OBJECTS) {
-          referencedOids.addElements(
-              referencedOids.size(), Compression.findValidReferences(envelope));
-        }
+        boolean followsReferences = referenceDepth > 0 && referencedOids.size() < MAX_READ_OBJECTS;
+        addVersion(oids[index], followsReferences ? referencedOids : null);
       }
       if (!referencedOids.isEmpty()) {
         addObjects(referencedOids.toLongArray(), referenceDepth - 1);
       }
     }
 
-    /** Returns the envelope that it added, if any. */
-    byte @Nullable [] addVersion(long oid) {
+    /** Also adds the version's references to {@code referencedOids}, unless that is null. */
+    void addVersion(long oid, @Nullable LongArrayList referencedOids) {
       if (isFull() || oid < 0 || oid > Limits.MAX_OID || !readOids.add(oid)) {
-        return null;
+        return;
       }
-      Version version = loadIfReadable(oid);
+      RecentVersions.Entry recent = context.recentVersions().findEntry(oid, request.snapshotTid());
+      Version version = recent != null ? recent.version() : loadIfReadable(oid);
       if (version == null || !version.isCacheable()) {
-        return null;
+        return;
+      }
+      if (recent == null) {
+        context.recentVersions().offerVersion(version);
       }
       versions.add(version);
       byte[] envelope = version.envelope();
-      // The client expands what it caches, so this also bounds its work.
+      // The client expands what it reads, so this also bounds its work.
       sizeBytes += envelope == null ? 0 : Compression.getExpandedBytes(envelope);
-      return envelope;
+      if (envelope != null && referencedOids != null) {
+        referencedOids.addElements(
+            referencedOids.size(),
+            recent != null ? recent.referencedOids() : Compression.findValidReferences(envelope));
+      }
     }
 
     /** Nobody may need this object, so only its own load reports that it is damaged. */

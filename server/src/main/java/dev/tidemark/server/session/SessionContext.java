@@ -11,6 +11,7 @@ import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.popularity.PopularityTracker;
 import dev.tidemark.server.session.read.ReadQueues;
+import dev.tidemark.server.session.read.RecentVersions;
 import dev.tidemark.server.state.ChangeTail;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
@@ -31,6 +32,7 @@ public record SessionContext(
     Barriers barriers,
     PrimaryRouter router,
     BooleanSupplier draining,
+    RecentVersions recentVersions,
     PopularityTracker popularity,
     LongSupplier claimedOid,
     AtomicInteger clientCount,
