@@ -376,7 +376,7 @@ public final class ServerCore {
   }
 
   private List<Integer> listVoterIds() {
-    return environment.log().getMembers().stream().filter(Member::voter).map(Member::id).toList();
+    return environment.log().listVoterIds();
   }
 
   private long findMinimum(ToLongFunction<SessionGroup> tid) {

@@ -89,6 +89,7 @@ public final class StaticInitializers {
       transport.discovery.ClusterSurvey
       transport.socket.ConnectionMemory
       transport.socket.CpuBudget
+      transport.socket.CpuContention
       transport.socket.EventLoop
       transport.socket.InlineScheduler
       transport.socket.ReplyPoller

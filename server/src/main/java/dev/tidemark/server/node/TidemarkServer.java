@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A running server: the protocol core with real files, sockets and threads. Thread-safe. */
 public final class TidemarkServer implements AutoCloseable {
+  /** With fewer, one polling event loop is a large share of the host. */
+  private static final int MIN_POLLING_CPU_COUNT = 8;
+
   /** Stands between an accepted connection and the core; tests inject faults with it. */
   public interface Interceptor {
     ConnectionHandler accept(Connection connection, Function<Connection, ConnectionHandler> core);
@@ -115,13 +118,12 @@ public final class TidemarkServer implements AutoCloseable {
       if (metricsAddress != null) {
         checkPortIsFree(metricsAddress);
       }
-      PollingController polling = resources.add(new PollingController());
       ServerTransport clientTransport =
           resources.add(
               new ServerTransport(
                   "tidemark-io",
                   config.getEventLoopCount(),
-                  polling::getPollNanos,
+                  Runtime.getRuntime().availableProcessors() >= MIN_POLLING_CPU_COUNT,
                   failure::complete));
       CompletableFuture<Function<Connection, ConnectionHandler>> acceptor =
           new CompletableFuture<>();
@@ -137,7 +139,7 @@ public final class TidemarkServer implements AutoCloseable {
       SocketListener earlyListener =
           directory.getClusterKind() == ClusterKind.STANDALONE ? resources.add(listen.get()) : null;
       ServerTransport commitTransport =
-          resources.add(new ServerTransport("tidemark-commit", 1, () -> 0, failure::complete));
+          resources.add(new ServerTransport("tidemark-commit", 1, false, failure::complete));
       Resources replicaSlot = resources.add(new Resources());
       ReplicatedLog log =
           resources.add(

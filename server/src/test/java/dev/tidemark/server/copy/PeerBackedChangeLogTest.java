@@ -83,7 +83,7 @@ class PeerBackedChangeLogTest {
   void fastPeerIsPreferredToASlowPeer() {
     replyDelay = Duration.ofMillis(200);
     nextReply.complete(BATCH);
-    try (ServerTransport transport = new ServerTransport("peers", 1, () -> 0, _ -> {});
+    try (ServerTransport transport = new ServerTransport("peers", 1, false, _ -> {});
         SocketListener slowListener =
             transport.listen("127.0.0.1:0", null, 100, this::createHandler);
         SocketListener fastListener =
@@ -121,7 +121,7 @@ class PeerBackedChangeLogTest {
   }
 
   private void runWithPeer(Consumer<ChangeLog> action) {
-    try (ServerTransport transport = new ServerTransport("peer", 1, () -> 0, _ -> {});
+    try (ServerTransport transport = new ServerTransport("peer", 1, false, _ -> {});
         SocketListener listener = transport.listen("127.0.0.1:0", null, 100, this::createHandler);
         PeerConnections connections =
             new PeerConnections(address -> ControlClient.connect(address, TIMEOUT))) {

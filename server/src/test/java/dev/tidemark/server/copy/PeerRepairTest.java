@@ -143,7 +143,7 @@ class PeerRepairTest {
 
   @Test
   void largeRecordMayTakeLongerThanTheBaseTimeout() {
-    try (ServerTransport transport = new ServerTransport("slow-peer", 1, () -> 0, _ -> {});
+    try (ServerTransport transport = new ServerTransport("slow-peer", 1, false, _ -> {});
         SocketListener listener = transport.listen("127.0.0.1:0", null, 100, SlowPeer::new);
         RemoteRepairSource remoteSource =
             new RemoteRepairSource(

@@ -1,7 +1,6 @@
 package dev.tidemark.transport.socket;
 
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,30 +14,33 @@ final class CpuBudget {
   private static final int CARRIER_COUNT =
       Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT);
 
-  /** A yield that takes longer has given a busy thread a time slice. */
-  private static final long MAX_YIELD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-
-  /**
-   * A permit is suspended for this multiple of such a yield, which bounds the time lost in them.
-   */
-  private static final int SUSPENSION_FACTOR = 10;
-
-  private static final long MAX_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final Permit[] SPIN_PERMITS =
       Stream.generate(Permit::new)
-          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) * 3L / 8)
+          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) * 7L / 8)
           .toArray(Permit[]::new);
+
+  /** The many callers of one client must leave most carriers to the application. */
+  private static final int NON_READER_PERMIT_COUNT = Math.min(CPU_COUNT, CARRIER_COUNT) * 3 / 8;
+
   private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
+  private static final CpuContention CONTENTION = new CpuContention(System.nanoTime());
 
   private CpuBudget() {}
 
-  /** Returns the right to spin on one CPU, or null if all are taken or suspended. */
-  static @Nullable Permit tryAcquireSpinPermit(long nowNanos) {
-    for (Permit permit : SPIN_PERMITS) {
-      if (nowNanos - permit.resumeNanos >= 0
-          && !permit.taken.get()
-          && permit.taken.compareAndSet(false, true)) {
+  /**
+   * Returns the right to spin on one CPU, or null if all are taken or the CPUs are contended.
+   *
+   * @param isReader whether the caller would read the socket, rather than wait for one that does
+   */
+  static @Nullable Permit tryAcquireSpinPermit(long nowNanos, boolean isReader) {
+    if (!CONTENTION.allowsPolling(nowNanos)) {
+      return null;
+    }
+    // Readers start with the permits that the others cannot take.
+    int permitCount = isReader ? SPIN_PERMITS.length : NON_READER_PERMIT_COUNT;
+    for (int index = permitCount - 1; index >= 0; index--) {
+      Permit permit = SPIN_PERMITS[index];
+      if (!permit.taken.get() && permit.taken.compareAndSet(false, true)) {
         return permit;
       }
     }
@@ -60,7 +62,9 @@ final class CpuBudget {
   static final class Permit implements AutoCloseable {
     private final AtomicBoolean taken = new AtomicBoolean();
     private final @Nullable Libc libc = Libc.isSupported() ? new Libc() : null;
-    private volatile long resumeNanos = System.nanoTime();
+
+    // Confined to the holder.
+    private boolean contended;
 
     /**
      * Lets another thread use this CPU, which may be the server's. A virtual thread keeps its
@@ -73,15 +77,18 @@ final class CpuBudget {
       }
       long startNanos = System.nanoTime();
       libc.call(Libc.Function.SCHED_YIELD, 0, 0, 0, 0, 0);
-      long yieldNanos = System.nanoTime() - startNanos;
-      if (yieldNanos > MAX_YIELD_NANOS) {
-        resumeNanos = startNanos + Math.min(SUSPENSION_FACTOR * yieldNanos, MAX_SUSPENSION_NANOS);
-      }
-      return yieldNanos <= MAX_YIELD_NANOS;
+      contended = System.nanoTime() - startNanos > CpuContention.MAX_YIELD_NANOS;
+      return !contended;
     }
 
     @Override
     public void close() {
+      if (contended) {
+        CONTENTION.recordContendedWait(System.nanoTime());
+      } else {
+        CONTENTION.recordUncontendedWait();
+      }
+      contended = false;
       taken.set(false);
     }
   }

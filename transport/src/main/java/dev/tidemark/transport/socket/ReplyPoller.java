@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * descheduled then, the next timer returns the socket to the event loop. Thread-safe.
  */
 final class ReplyPoller {
-  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-
-  /** Most replies arrive sooner, and a yield can cost a whole time slice. */
-  private static final long MIN_YIELD_DELAY_NANOS = MAX_SPIN_NANOS / 2;
+  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
 
   /** Also bounds the delay of an interrupt, and of a result that a timer completes. */
   private static final long MAX_BLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -97,7 +94,7 @@ final class ReplyPoller {
     }
 
     void spin() {
-      CpuBudget.Permit permit = CpuBudget.tryAcquireSpinPermit(startNanos);
+      CpuBudget.Permit permit = CpuBudget.tryAcquireSpinPermit(startNanos, reader.get() == null);
       if (permit == null) {
         return;
       }
@@ -106,7 +103,7 @@ final class ReplyPoller {
           tryRead();
         } while (isWaiting()
             && System.nanoTime() - startNanos < MAX_SPIN_NANOS
-            && (System.nanoTime() - startNanos < MIN_YIELD_DELAY_NANOS || permit.yieldCpu()));
+            && permit.yieldCpu());
       }
       spinHistory.record(result.isDone());
     }

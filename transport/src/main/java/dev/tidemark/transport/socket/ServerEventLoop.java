@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * A scheduler with a daemon thread that serves many sockets. Its tasks run under a lock, which the
@@ -35,6 +34,8 @@ final class ServerEventLoop implements Scheduler {
    */
   private static final int INLINE_PAUSE_FACTOR = 4;
 
+  private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   /** The thread polls only within this time of an input that polling would have caught. */
   private static final long DENSE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -43,7 +44,7 @@ final class ServerEventLoop implements Scheduler {
 
   private final SelectorPoller poller = new SelectorPoller();
   private final Thread thread;
-  private final LongSupplier pollNanos;
+  private final long pollNanos;
   private final Consumer<Throwable> failureHandler;
   private final ReentrantLock lock = new ReentrantLock();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -57,13 +58,13 @@ final class ServerEventLoop implements Scheduler {
 
   // Confined to the thread.
   private final Queue<Runnable> readinessHandlers = new ArrayDeque<>();
+  private final CpuContention contention = new CpuContention(0);
   private long lastInputNanos;
   private long denseUntilNanos;
 
-  /** {@code pollNanos} tells how long to poll before sleeping. */
-  ServerEventLoop(String threadName, LongSupplier pollNanos, Consumer<Throwable> failureHandler)
+  ServerEventLoop(String threadName, boolean polls, Consumer<Throwable> failureHandler)
       throws IOException {
-    this.pollNanos = pollNanos;
+    this.pollNanos = polls ? MAX_POLL_NANOS : 0;
     this.failureHandler = failureHandler;
     thread = DaemonThreads.createThread(threadName, this::runUntilClosed);
     thread.start();
@@ -179,7 +180,7 @@ final class ServerEventLoop implements Scheduler {
 
   /** Scattered input, such as the pings of idle clients, starts no polling. */
   private void recordInput(long startNanos) {
-    if (startNanos - lastInputNanos < pollNanos.getAsLong()) {
+    if (startNanos - lastInputNanos < pollNanos && contention.allowsPolling(startNanos)) {
       denseUntilNanos = startNanos + DENSE_PERIOD_NANOS;
     }
     lastInputNanos = timers.getElapsedNanos();
@@ -189,18 +190,34 @@ final class ServerEventLoop implements Scheduler {
     // An interrupt would keep the selector from sleeping.
     var _ = Thread.interrupted();
     long nowNanos = timers.getElapsedNanos();
-    long pollEndNanos = nowNanos < denseUntilNanos ? lastInputNanos + pollNanos.getAsLong() : 0;
-    while (nowNanos < pollEndNanos || nowNanos >= deadlineNanos || !tasks.isEmpty()) {
+    if (nowNanos >= deadlineNanos || !tasks.isEmpty()) {
       poller.poll(0);
-      if (!readinessHandlers.isEmpty() || nowNanos >= deadlineNanos || !tasks.isEmpty()) {
-        return;
+    } else if (nowNanos >= denseUntilNanos || !pollForWork(deadlineNanos)) {
+      sleeping.set(true);
+      poller.poll(tasks.isEmpty() && !closed ? timers.computeTimeoutMillis(deadlineNanos) : 0);
+      sleeping.set(false);
+    }
+  }
+
+  /** Returns whether input, a task or a timer became due before the time for polling ended. */
+  private boolean pollForWork(long deadlineNanos) throws IOException {
+    while (true) {
+      poller.poll(0);
+      long nowNanos = timers.getElapsedNanos();
+      boolean hasWork =
+          !readinessHandlers.isEmpty() || nowNanos >= deadlineNanos || !tasks.isEmpty();
+      if (hasWork || nowNanos >= lastInputNanos + pollNanos) {
+        contention.recordUncontendedWait();
+        return hasWork;
       }
       yieldCpu();
-      nowNanos = timers.getElapsedNanos();
+      long endNanos = timers.getElapsedNanos();
+      if (endNanos - nowNanos > CpuContention.MAX_YIELD_NANOS) {
+        contention.recordContendedWait(endNanos);
+        denseUntilNanos = 0;
+        return false;
+      }
     }
-    sleeping.set(true);
-    poller.poll(tasks.isEmpty() && !closed ? timers.computeTimeoutMillis(deadlineNanos) : 0);
-    sleeping.set(false);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // The thread that is waited for may need this CPU.

@@ -30,7 +30,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,25 +66,22 @@ public final class ServerTransport implements Connector, AutoCloseable {
     this(
         threadName,
         threadCount,
-        () -> 0,
+        false,
         failure -> LOGGER.error("An event loop task failed", failure));
   }
 
   /**
    * Creates a transport.
    *
-   * @param pollNanos tells how long an event loop polls before it sleeps
+   * @param polls whether an event loop polls for a moment before it sleeps
    * @param failureHandler receives the exceptions of scheduler tasks
    */
   public ServerTransport(
-      String threadName,
-      int threadCount,
-      LongSupplier pollNanos,
-      Consumer<Throwable> failureHandler) {
+      String threadName, int threadCount, boolean polls, Consumer<Throwable> failureHandler) {
     this(
         threadName,
         threadCount,
-        pollNanos,
+        polls,
         failureHandler,
         FlowLimits.ACCEPTED,
         Duration.ofSeconds(20));
@@ -94,7 +90,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
   ServerTransport(
       String threadName,
       int threadCount,
-      LongSupplier pollNanos,
+      boolean polls,
       Consumer<Throwable> failureHandler,
       FlowLimits limits,
       Duration stallTimeout) {
@@ -103,7 +99,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
 
     try {
       for (int index = 0; index < threadCount; index++) {
-        loops.add(new ServerEventLoop(threadName + "-" + index, pollNanos, failureHandler));
+        loops.add(new ServerEventLoop(threadName + "-" + index, polls, failureHandler));
         settingsByLoop.put(loops.getLast(), new ConnectionSettings(limits, pool, stallTimeout));
       }
     } catch (IOException failure) {

@@ -25,7 +25,7 @@ class ServerEventLoopTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
-  private final ServerEventLoop loop = new ServerEventLoop("test-loop", () -> 0, failures::add);
+  private final ServerEventLoop loop = new ServerEventLoop("test-loop", false, failures::add);
 
   ServerEventLoopTest() throws IOException {}
 

@@ -41,7 +41,7 @@ class ServerTransportTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final ServerTransport transport =
-      new ServerTransport("test", 2, () -> 0, _ -> {}, FlowLimits.OUTGOING, TIMEOUT);
+      new ServerTransport("test", 2, /* polls= */ true, _ -> {}, FlowLimits.OUTGOING, TIMEOUT);
   private final SocketListener listener = transport.listen("127.0.0.1:0", EchoHandler::new);
   private final String address = "127.0.0.1:" + listener.getPort();
 
@@ -121,7 +121,7 @@ class ServerTransportTest {
   void aSilentConnectionIsClosed() throws IOException {
     try (ServerTransport strict =
             new ServerTransport(
-                "strict", 1, () -> 0, _ -> {}, FlowLimits.ACCEPTED, Duration.ofMillis(100));
+                "strict", 1, false, _ -> {}, FlowLimits.ACCEPTED, Duration.ofMillis(100));
         Socket socket =
             new Socket(
                 InetAddress.getLoopbackAddress(),

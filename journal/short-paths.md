@@ -1,0 +1,84 @@
+# Shorter paths for a miss and a commit
+
+## Problem
+
+In release 0.3 a miss's round trip took 100 µs of CPU time and a commit 500. The kernel had 49% of `vandel`'s time, and sleeps and
+wake-ups alone 18%. Profiles were flat: no Java method had over 2.5%. So the levers are the number of wake-ups, and where a thread waits.
+
+| Per 1x of `vandel`, three servers | Cores | Floor, estimated |
+|---|---|---|
+| Clients: send, receive, epoll | 0.35 | 0.11 |
+| Clients: parking and mounting virtual threads | 0.39 | 0.04 |
+| Clients: the timers of timed parks | 0.21 | 0 |
+| Servers: receive, reply | 0.35 | 0.11 |
+| Raft and log writers, at 1.5x in all | 0.66 | Copies only; the rest is per entry |
+
+## Method
+
+Whole runs on a busy host differ by 15% and more, which hid every change below. `experiments/open-loop` offers one kind of transaction
+from up to 200 clients. Two or three builds run at once and take turns with steps of 1 or 2 s, so that the host's load affects them alike.
+Unless stated, figures are medians of three or five such steps on 4 CPUs of a busy host. A slice is one period of a thread on a CPU.
+Counts of slices repeat within about 10%; tail latencies only show large effects.
+
+## Untimed parks
+
+A virtual thread's timed park wakes the JDK's timer thread when it starts and when it is cancelled. The timeout existed only to notice a
+result that an `OutOfMemoryError` had lost. The session's watchdog now unparks its `ParkedThreads` every second instead.
+Platform threads keep their timeout, which is cheap and needs no heap. So do virtual ones before the watchdog's first run and after its last.
+
+| Commits a second | Client µs, before | After | Slices, before | After |
+|---|---|---|---|---|
+| 1,200 | 286 | 267 | 11.9 | 10.0 |
+| 4,000 | 150 | 137 | 7.6 | 6.1 |
+| 12,000 | 87 | 79 | 4.5 | 3.4 |
+
+These include the next change. A prototype of the park alone saved 0.17 of 6.3 cores at 1x of `vandel`, in six pairs of six. Misses did not
+gain here, because their callers poll or block instead.
+
+## No `epoll_ctl` after each event
+
+Registrations were one-shot, so every event cost a call to renew one. The prototype made them edge-triggered. That loses the end of a stream
+that arrives with its last bytes, because a short read counts as having drained the socket. They are now level-triggered, and are withdrawn only
+if the handler has not asked again by the time that it returns, as when a caller holds the session's lock. All `epoll_ctl` calls together had 2.1% of
+the clients' profile before and 1.6% after. The rest is the two calls with which a caller takes and returns its socket.
+
+## Paced log entries
+
+At 1,200 commits a second nearly each has its own entry, and three servers spend 830 µs and 25 slices on it. Under saturation it is 125 µs and 4.
+
+| Rule | Result |
+|---|---|
+| A fixed interval of 1 or 3 ms (prototype) | 0.06 or 0.39 cores less at 1x, but 3 ms raised the edit p50 from 3.8 to 5.4 ms |
+| Wait while four commits are in flight, like PostgreSQL's `commit_siblings` | **No gain**: 435 against 446 µs at 4,000 a second. An entry takes 0.6 ms here, so four are in flight only once the CPUs are saturated, and then the queues batch anyway |
+| An interval above some rate of commits | Not built. A few writers that wait for each result reach any such rate, and would lose most of it |
+| **An interval while 48 clients commit within 25 ms** | Chosen. That is about 1.8x of either workload, so 1x has no delay |
+
+| Servers' µs; slices; p50 in ms | No interval | 1 ms | 2 ms |
+|---|---|---|---|
+| 1,200 a second | 882; 25.1; 0.78 | 857; 25.3; 0.75 | |
+| 3,000 | 457; 15.7; 1.4 | 396; 10.9; 1.7 | 319; 8.1; 2.3 |
+| 4,000 | 421; 15.1; 1.1 | 308; 8.8; 1.6 | |
+| 6,000 | 268; 9.6; 1.8 | 206; 6.0; 3.1 | 184; 4.9; 2.8 |
+
+Barriers, other commands, full entries and commits that others may be waiting for are never delayed. The interval also bounds a standalone
+server's second write, to its state file, at 1,000 a second.
+
+## Polling
+
+Servers polled until the whole host's load reached 85%. Confined to some CPUs beside CPU-bound processes, they therefore kept polling,
+and each yield cost a time slice, whereas a sleeping thread is woken ahead of such a process. Callers suspended one of their permits for ten times a slow yield.
+Both now use `CpuContention`, which looks only at the pollers' own yields, and doubles its suspensions. The thread that sampled the host's load is gone.
+
+Callers also poll on seven eighths of the cores instead of three eighths, for 600 µs instead of 200, and yield after every try. That follows an earlier
+experiment on 32 cores: at 6x the render p99 was 13 to 14 ms with 7, 12 or 18 permits, and 6.4 ms with 28, for the same CPU time. A caller that sleeps
+is woken onto a busy CPU, and so keeps its transaction open longer, which takes permits from the next ones.
+
+A standalone server that was told of 8 CPUs, so that it polls, and transactions of three misses. p50 / p99 in µs:
+
+| | Before | After |
+|---|---|---|
+| 5,000 transactions a second | 174 / 1,021 | 139 / 1,450 |
+| 16,000 | 177 / 5,237 | 104 / 3,407 |
+| 5,000 beside one CPU-bound process | 192 / 1,080 | 136 / 1,326 |
+| 5,000 beside four | **4,466** / 12,467 | 132 / 4,883 |
+| 5,000 commits beside four | **6,302** / 28,914 | 2,335 / 26,974 |
