@@ -108,6 +108,7 @@ final class UndoWriter {
     }
     // The commit of a blob deletes its upload, which must not come back (B2).
     if (!current.exists() && (!target.exists() || target.kind() == ObjectKind.BLOB_UPLOAD)) {
+      transaction.checkCurrent(oid);
       return;
     }
     checkRestorable(current);

@@ -117,6 +117,9 @@ final class Application {
     if (savedSinceHealing) {
       return client.chooseSnapshot(true).thenComposeAsync(this::readEverything, thread);
     }
+    if (usesMaps && !simulator.isHealed() && random.isHit(0.1)) {
+      return core.allocateOids(1).thenComposeAsync(this::runUndo, thread);
+    }
     if (usesMaps && !simulator.isHealed() && random.isHit(0.4)) {
       return core.allocateOids(1 + MapTransaction.MAX_CREATED_OIDS)
           .thenComposeAsync(this::runMapTransaction, thread);
@@ -209,6 +212,17 @@ final class Application {
         });
   }
 
+  /** The object {@code oid} lets the oracle recognize the attempt. */
+  private CompletableFuture<?> runUndo(long oid) {
+    return createObject(
+        oid,
+        (transaction, attempt) ->
+            completedFuture(
+                    new UndoTransaction(simulator, core, client, thread, transaction, attempt))
+                .thenCompose(UndoTransaction::writeUndo)
+                .thenCompose(_ -> sleepRandomly()));
+  }
+
   private CompletableFuture<?> readEverything(CheckedPoint begun) {
     Snapshot snapshot = core.openSnapshot(begun.point());
     long[] oids = cluster.knownOids.stream().mapToLong(Long::longValue).toArray();
@@ -241,7 +255,7 @@ final class Application {
 
   /**
    * Deletes a new object from a snapshot that has aged for up to seconds, while one other
-   * transaction may add a reference to it. Nobody else writes it, so only that reference conflicts.
+   * transaction may add a reference to it. Only that reference, or an undo, conflicts.
    */
   private CompletableFuture<?> createAndDeleteObject(long oid) {
     return createObject(oid, (_, _) -> completedFuture(null))
@@ -250,6 +264,9 @@ final class Application {
                 createObject(
                     oid + 1,
                     (transaction, attempt) -> {
+                      if (!attempt.history.isPresent(oid, attempt.snapshotTid)) {
+                        return completedFuture(null); // An undo has deleted it.
+                      }
                       cluster.deleteCandidateOid = oid;
                       attempt.writes.put(oid, null);
                       transaction.write(oid, WritableSnapshot.AS_READ, null);

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction's attempt to commit, as the application sees it. */
 final class Attempt {
-  /** Every envelope of the attempt starts with this number. */
+  /** Every envelope of the attempt starts with this number, except those that an undo restores. */
   final int id;
 
   final TrueHistory history;
@@ -29,6 +30,9 @@ final class Attempt {
   final Set<Long> checkedOids = new TreeSet<>();
 
   final List<MapAttempt> maps = new ArrayList<>();
+
+  /** The commits that it undoes. */
+  final NavigableSet<Long> undoneTids = new TreeSet<>();
 
   /** Whether the application has called {@code commit} or {@code finish}. */
   boolean finishRequested;

@@ -40,6 +40,18 @@ final class MapAttempt {
         || !Collections.disjoint(additions.keySet(), earlier.replacedKeys);
   }
 
+  /** Returns whether both write one key of one map, other than by two additions. */
+  boolean sharesWrittenKey(MapAttempt other) {
+    return rootOid == other.rootOid
+        && hasWrites()
+        && other.hasWrites()
+        && (writesEveryKey
+            || other.writesEveryKey
+            || !Collections.disjoint(replacedKeys, other.replacedKeys)
+            || !Collections.disjoint(replacedKeys, other.additions.keySet())
+            || !Collections.disjoint(additions.keySet(), other.replacedKeys));
+  }
+
   /** Returns the entries after this attempt, given those just before its commit. */
   NavigableMap<Integer, Long> applyTo(NavigableMap<Integer, Long> previous) {
     NavigableMap<Integer, Long> result = new TreeMap<>(writesEveryKey ? entries : previous);

@@ -117,6 +117,27 @@ final class MapTransaction {
     return steps;
   }
 
+  static boolean isCounter(int key) {
+    return key < COUNTER_COUNT;
+  }
+
+  void addAmount(byte[] key, long amount) {
+    changes.add(key, amount);
+    map.entries.merge(decodeKey(key), amount, Long::sum);
+    map.additions.merge(decodeKey(key), amount, Long::sum);
+  }
+
+  /** Puts {@code entry}, or removes {@code key} if that is null. */
+  void restoreEntry(byte[] key, @Nullable TreeEntry entry) {
+    if (entry == null) {
+      removeEntry(decodeKey(key));
+    } else {
+      changes.put(entry);
+      map.entries.put(decodeKey(key), decodeValue(entry));
+      map.replacedKeys.add(decodeKey(key));
+    }
+  }
+
   /** Reads and checks the whole stored tree. */
   private CompletableFuture<?> readEverything() {
     if (isRunMap) {
@@ -154,9 +175,7 @@ final class MapTransaction {
         }
       }
     } else if (choice < 87) {
-      changes.add(encodeKey(key % COUNTER_COUNT), choice);
-      map.entries.merge(key % COUNTER_COUNT, (long) choice, Long::sum);
-      map.additions.merge(key % COUNTER_COUNT, (long) choice, Long::sum);
+      addAmount(encodeKey(key % COUNTER_COUNT), choice);
     } else if (choice < 97) {
       changes.checkCurrent(new KeyInterval(encodeKey(key), encodeKey(endKey)));
       IntStream.range(key, endKey).forEach(map.checkedKeys::add);
@@ -206,7 +225,7 @@ final class MapTransaction {
               changes.overlayCursor(nodes.openCursor(interval, descending), interval, descending);
           List<Map.Entry<Integer, Long>> actual = new ArrayList<>();
           for (TreeEntry entry; actual.size() < limit && (entry = cursor.readNext()) != null; ) {
-            actual.add(Map.entry((int) entry.key()[KEY_BYTES - 1], decodeValue(entry)));
+            actual.add(Map.entry(decodeKey(entry.key()), decodeValue(entry)));
           }
           checkRead("keys " + startKey + " to " + endKey, actual, expected);
           boolean complete = actual.size() < limit;
@@ -233,6 +252,10 @@ final class MapTransaction {
 
   private static byte[] encodeKey(int key) {
     return ByteBuffer.allocate(KEY_BYTES).put(KEY_BYTES - 1, (byte) key).array();
+  }
+
+  private static int decodeKey(byte[] key) {
+    return key[KEY_BYTES - 1];
   }
 
   private static long decodeValue(TreeEntry entry) {

@@ -61,6 +61,12 @@ public final class Simulation {
     return run(seed, simulator);
   }
 
+  static Result runWithPlantedUndoDefect(long seed) {
+    Simulator simulator = new Simulator(seed, null);
+    simulator.undoDefectPlanted = true;
+    return run(seed, simulator);
+  }
+
   private static Result run(long seed, Simulator simulator) {
     simulator.trace(simulator.scenario::toString);
     SimulatedCluster cluster = new SimulatedCluster(simulator);

@@ -40,6 +40,9 @@ final class Simulator {
   /** A planted defect: clients install each push as if no invalidation had overtaken it. */
   boolean pushTidIgnored;
 
+  /** Makes undo ignore the keys and references of the commits after the last undone one. */
+  boolean undoDefectPlanted;
+
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final long[] coverageCounts = new long[Coverage.values().length];

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,15 @@ final class TrueHistory {
     return Math.max(commits.isEmpty() ? 0 : commits.lastKey(), maps.handoverTids.last());
   }
 
+  /** Returns the saved attempts up to {@code maxTid}, by TID. */
+  NavigableMap<Long, Attempt> listCommits(long maxTid) {
+    NavigableMap<Long, Attempt> attemptsByTid = new TreeMap<>();
+    commits
+        .headMap(maxTid, true)
+        .forEach((tid, commit) -> attemptsByTid.put(tid, commit.attempt()));
+    return attemptsByTid;
+  }
+
   Set<Long> getOids() {
     return writersByOid.keySet();
   }
@@ -157,7 +167,7 @@ final class TrueHistory {
   }
 
   /** A reference that only moves between the attempt's objects is not added. */
-  private boolean addsReference(Attempt attempt, long targetOid) {
+  boolean addsReference(Attempt attempt, long targetOid) {
     int countChange = 0;
     boolean hasNewSource = false;
     for (long oid : attempt.writes.keySet()) {
@@ -206,7 +216,7 @@ final class TrueHistory {
         versions.stream()
             .map(WholeVersion::envelope)
             .filter(TrueHistory::isAttemptEnvelope)
-            .findFirst()
+            .max(Comparator.comparingInt(Attempt::getAttemptId))
             .orElse(null);
     if (envelope == null) {
       simulator.count(Coverage.MAP_HANDOVER);
@@ -251,6 +261,12 @@ final class TrueHistory {
     if (attempt.streamTargets().anyMatch(oid -> addsReference(attempt, oid))) {
       simulator.count(Coverage.ADDED_REFERENCE);
     }
+    if (!attempt.undoneTids.isEmpty()) {
+      simulator.count(attempt.maps.isEmpty() ? Coverage.UNDO : Coverage.UNDO_OF_KEYS);
+    }
+    if (attempt.writes.keySet().stream().anyMatch(oid -> isDeleted(oid, tid))) {
+      simulator.count(Coverage.RESTORED_OBJECT);
+    }
     if (streamAbsentTargets(attempt, tid).findAny().isPresent()) {
       simulator.count(Coverage.KEPT_DANGLING_REFERENCE);
     }
@@ -277,7 +293,9 @@ final class TrueHistory {
     } else if (deletesNewlyReferencedObject(attempt)) {
       return "References: a commit deletes an object that gained a reference after its snapshot";
     }
-    return null;
+    return attempt.undoneTids.isEmpty()
+        ? null
+        : new UndoOracle(this, attempt.undoneTids).findViolation(attempt);
   }
 
   private void addCommit(long tid, Commit commit) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,18 @@ class SimulationTest {
             .findFirst();
 
     assertThat(violation.orElseThrow().getMessage()).matches("(?s)(I1|P2): .*");
+  }
+
+  @Test
+  void plantedUndoDefectIsFound() {
+    Stream<String> violations =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> Simulation.runWithPlantedUndoDefect(seed).violation())
+            .filter(Objects::nonNull)
+            .map(AssertionError::getMessage);
+
+    assertThat(violations.anyMatch(message -> message.startsWith("U1: an undo is saved although")))
+        .isTrue();
   }
 
   @Test
