@@ -9,6 +9,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Identifiers, isolation and old versions](identifiers-and-snapshots.md)
 - [Leases, outcomes and retention without clocks](barriers-and-outcomes.md)
 - [Change log and summaries](change-log.md)
+- [The commit record](commit-record.md)
+- [Undo](undo.md)
 - [Checking every load at 800,000 loads a second](checker.md)
 - [Cluster identity](cluster-identity.md)
 - [Keeping OIDs within a restore's margin](oid-margin.md)

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.NodeCache;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
@@ -17,6 +20,7 @@ import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.tree.TreeEntry;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -146,6 +150,46 @@ class DataCommandsTest {
       assertThat(run("restore", "--input", backup, "--directory", directory.resolve("damaged")))
           .extracting(Outcome::exitCode)
           .isEqualTo(ExitCode.CORRUPTION.getCode());
+    }
+  }
+
+  @Test
+  void backupAndRestoreKeepTheObjectsAndMapsThatAnUndoBroughtBack() {
+    Path backup = directory.resolve("backup");
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long firstOid = client.allocateOids(OBJECT_COUNT);
+      commit(client, firstOid, "restored");
+      MapHandle map = client.run(transaction -> transaction.createMap(256));
+      client.run(
+          transaction -> {
+            for (int key = 0; key < 100; key++) {
+              transaction.openMap(map, NodeCache.NONE).add(new byte[] {(byte) key}, key);
+            }
+          });
+      long deletionTid =
+          client.run(
+              transaction -> {
+                transaction.delete(firstOid).openMap(map, NodeCache.NONE).delete();
+                return transaction.commit();
+              });
+      succeed("backup", "--servers", server.getAddress(), "--output", backup);
+      succeed("undo", "--servers", server.getAddress(), "--tid", deletionTid);
+      succeed("backup", "--servers", server.getAddress(), "--output", backup);
+      server.restart();
+      assertThat(succeed("verify", "--servers", server.getAddress())).contains(": 0 problems");
+
+      succeed("restore", "--input", backup, "--directory", directory.resolve("restored"));
+      try (LocalCluster cluster = createCluster(directory.resolve("restored"), 1).start();
+          TidemarkClient reader = connect(cluster, "cache");
+          ReadTransaction snapshot = reader.beginRead()) {
+        assertState(reader, firstOid, Long.MAX_VALUE);
+        assertThat(
+                TreeEntry.getCount(
+                    snapshot.openMap(map, NodeCache.NONE).findEntry(new byte[] {99})))
+            .isEqualTo(99);
+        assertThat(succeed("verify", "--servers", cluster.getServers())).contains(": 0 problems");
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.BlobUpload;
+import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,6 +200,58 @@ final class UndoTest {
       assertThat(posts.select(snapshot, BY_RANK).listValues()).isEqualTo(originals);
       assertThat(posts.select(snapshot, BY_TAG).equalTo("z").countEntries()).isZero();
     }
+  }
+
+  @Test
+  void indexesStayExactWhileWritersUndoAndAnIndexIsBuilt() {
+    IndexedCollection<Post> posts =
+        database.openCollection("concurrent", Post.class, BY_SLUG, BY_TAG);
+    List<Ref<Post>> references =
+        database.run(
+            tx ->
+                IntStream.range(0, 12)
+                    .mapToObj(index -> posts.insert(tx, new Post("s" + index, Set.of(), 0)))
+                    .toList());
+
+    List<CompletableFuture<Integer>> undoCounts =
+        IntStream.range(0, 3)
+            .mapToObj(
+                seed ->
+                    CompletableFuture.supplyAsync(
+                        () -> editAndUndo(references, new Random(seed)),
+                        Thread::startVirtualThread))
+            .toList();
+    posts.buildIndex(BY_RANK);
+
+    assertThat(undoCounts.stream().mapToInt(CompletableFuture::join).sum()).isPositive();
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(posts.checkIndexes(snapshot).violations()).isEmpty();
+    }
+  }
+
+  /** Returns how many undos were saved. */
+  private int editAndUndo(List<Ref<Post>> references, Random random) {
+    int undoCount = 0;
+    for (int round = 0; round < 60; round++) {
+      Ref<Post> reference = references.get(random.nextInt(references.size()));
+      Post post = new Post("s" + random.nextInt(24), Set.of("t" + random.nextInt(4)), round);
+      try {
+        long tid =
+            commit(
+                random.nextInt(20) == 0
+                    ? tx -> tx.delete(reference)
+                    : tx -> tx.set(reference, post));
+        database.undoCommits(tid);
+        undoCount++;
+      } catch (ConflictException
+          | ObjectNotFoundException
+          | RefusedException
+          | UniqueViolationException
+          | UndoRefusedException _) {
+        // Another thread has written the member or taken its key.
+      }
+    }
+    return undoCount;
   }
 
   @Test
