@@ -64,7 +64,7 @@ final class BatchLoader<T> {
   List<ObjectVersion> loadPrefix(long[] oids) {
     List<ObjectVersion> versions =
         snapshot.readWithoutCacheAdmission(
-            () -> loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, oids));
+            () -> snapshot.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids));
     long totalBytes = 1;
     for (ObjectVersion version : versions) {
       byte[] data = version.data();
@@ -73,11 +73,6 @@ final class BatchLoader<T> {
     long fittingCount = (long) TARGET_BATCH_BYTES * versions.size() / totalBytes;
     batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), MIN_BATCH_SIZE, MAX_BATCH_SIZE);
     return versions;
-  }
-
-  /** Loads the first of {@code oids}, and the next ones up to about {@code maxBytes}. */
-  static List<ObjectVersion> loadPrefix(ReadTransaction transaction, int maxBytes, long[] oids) {
-    return transaction.loadVersionPrefix(maxBytes, oids);
   }
 
   /**

@@ -129,7 +129,7 @@ final class IndexBatches {
   private List<ObjectVersion> loadBatch(
       ObjectTransaction transaction, MemberMap members, long firstOid) {
     long[] oids = members.listOids(transaction, firstOid, batchMemberCount);
-    return BatchLoader.loadPrefix(transaction.unwrap(), MAX_BATCH_BYTES, oids);
+    return transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
   }
 
   private void adaptBatchSize(int memberCount) {

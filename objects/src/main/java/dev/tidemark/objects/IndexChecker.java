@@ -137,8 +137,7 @@ final class IndexChecker {
     for (int position = 0; position < oids.length; ) {
       long[] remainingOids =
           Arrays.copyOfRange(oids, position, Math.min(oids.length, position + BATCH_MEMBERS));
-      for (ObjectVersion member :
-          BatchLoader.loadPrefix(snapshot.unwrap(), BATCH_BYTES, remainingOids)) {
+      for (ObjectVersion member : snapshot.unwrap().loadVersionPrefix(BATCH_BYTES, remainingOids)) {
         visitMember(member, visitor);
         position++;
       }

@@ -90,8 +90,7 @@ final class TypeMigration {
    */
   private int migratePrefix(ObjectSnapshot snapshot, long[] oids) {
     try {
-      List<ObjectVersion> versions =
-          BatchLoader.loadPrefix(snapshot.unwrap(), MAX_BATCH_BYTES, oids);
+      List<ObjectVersion> versions = snapshot.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
       Batch others = new Batch();
       long[] untypedOids = findUntypedObjects(versions, others);
       if (untypedOids.length > 0) {

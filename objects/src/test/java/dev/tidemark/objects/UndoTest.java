@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.WriteSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -167,6 +175,45 @@ final class UndoTest {
 
     database.undoCommits(tids.stream().mapToLong(Long::longValue).toArray());
     assertThatThrownBy(() -> readMap(map)).isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @Test
+  void restoresADeletedRunMapAndUndoesMoreKeysThanARecordLists() {
+    TidemarkClient client = database.getClient();
+    byte[] keptKey = {-1};
+    MapHandle handle =
+        client.run(
+            transaction -> {
+              MapHandle created = transaction.createUncachedMap(4096);
+              MapWriter map = transaction.openMap(created, NodeCache.NONE);
+              map.storeAsRuns();
+              map.put(TreeEntry.ofKey(keptKey));
+              return created;
+            });
+    long putTid =
+        commit(
+            tx -> {
+              MapWriter map = tx.unwrap().openMap(handle, NodeCache.NONE);
+              for (int key = 0; key < WriteSet.MAX_KEY_LIST_BYTES / 400; key++) {
+                map.put(TreeEntry.ofKey(ByteBuffer.allocate(500).putInt(key).array()));
+              }
+            });
+    long deletionTid = commit(tx -> tx.unwrap().openMap(handle, NodeCache.NONE).delete());
+
+    long restorationTid = database.undoCommits(deletionTid);
+    assertThat(countEntries(handle)).isEqualTo(1 + WriteSet.MAX_KEY_LIST_BYTES / 400);
+    assertThat(client.<ObjectKind>read(tx -> tx.loadVersion(handle.rootOid()).kind()))
+        .isEqualTo(ObjectKind.RUN_ROOT);
+
+    database.undoCommits(putTid, deletionTid, restorationTid);
+    assertThat(countEntries(handle)).isOne();
+  }
+
+  private long countEntries(MapHandle handle) {
+    return database.read(
+        snapshot ->
+            EntryStreams.streamCursor(snapshot.openMap(handle).openCursor(KeyInterval.ALL, false))
+                .count());
   }
 
   @Test

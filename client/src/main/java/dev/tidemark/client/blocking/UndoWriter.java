@@ -200,6 +200,9 @@ final class UndoWriter {
         map.checkCurrent(KeyInterval.ALL);
       } else {
         transaction.replaceWithMap(handle);
+        if (past.loadVersion(handle.rootOid()).kind() == ObjectKind.RUN_ROOT) {
+          map.storeAsRuns();
+        }
         references.ignoreTarget(handle.rootOid());
         restoredCount++;
       }

@@ -56,7 +56,7 @@ final class MapTransaction {
   /**
    * With {@link #NODE_BYTES}, a few keys fill a table of a run map, and a few tables start a merge.
    */
-  private final boolean isRunMap;
+  final boolean isRunMap;
 
   MapTransaction(
       Simulator simulator,

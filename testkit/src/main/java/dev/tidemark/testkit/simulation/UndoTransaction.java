@@ -185,7 +185,7 @@ final class UndoTransaction {
         : readPast(
             key.restoreTid(),
             past -> {
-              LoadedNodes nodes = new LoadedNodes(simulator, past, handle, thread);
+              LoadedNodes nodes = new LoadedNodes(simulator, past, handle, map.isRunMap, thread);
               return nodes.runRead(() -> map.restoreEntry(key.key(), nodes.findEntry(key.key())));
             });
   }
