@@ -202,7 +202,7 @@ final class TrueHistory {
                 .formatted(reader, Traces.describeValue(version), oid, snapshotTid, expectedTid));
   }
 
-  private static byte @Nullable [] expandEnvelope(byte @Nullable [] envelope) {
+  static byte @Nullable [] expandEnvelope(byte @Nullable [] envelope) {
     return envelope == null ? null : Compression.expand(envelope);
   }
 

@@ -151,7 +151,7 @@ final class UndoTransaction {
 
   private void restoreObject(UndoPlan plan, Version current, Version target) {
     long oid = current.oid();
-    byte[] envelope = target.envelope();
+    byte[] envelope = TrueHistory.expandEnvelope(target.envelope());
     if (!plan.addObject(oid, current.startTid(), current.envelope() != null && envelope == null)) {
       return;
     }
