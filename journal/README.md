@@ -82,6 +82,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Backup and export](backup.md)
 - [Backups that restore, and imports that are never half served](archive-integrity.md)
 - [ZODB on Tidemark](zodb.md)
+- [Blobs, undo, pack and copies for ZODB](zodb-features.md)
 - [ZODB under forks, signals and restarts](zodb-failures.md)
 
 ## Measurements

@@ -8,7 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 _LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
@@ -24,6 +24,8 @@ def _reserve_ports() -> socket.socket:
             reservation.bind(("127.0.0.1", first_port + _PORT_COUNT - 1))
             for port in range(first_port, first_port + _PORT_COUNT - 1):
                 with socket.socket() as probe:
+                    # As for a server, an ended deployment's connections are no obstacle.
+                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                     probe.bind(("127.0.0.1", port))
             return reservation
         except OSError:
@@ -35,11 +37,16 @@ class Deployment:
     """A local cluster and one agent, all under ``directory``."""
 
     def __init__(
-        self, directory: Path, server_count: int = 1, settings: Sequence[str] = ()
+        self,
+        directory: Path,
+        server_count: int = 1,
+        settings: Sequence[str] = (),
+        agent_options: Mapping[str, str] | None = None,
     ) -> None:
         self._directory = directory
         self._server_count = server_count
         self._settings = settings
+        self._agent_options = agent_options or {}
         self.cluster_directory = directory / "cluster"
         self._port_reservation = _reserve_ports()
         self._peer_port_reservations = contextlib.ExitStack()
@@ -110,6 +117,8 @@ class Deployment:
     def start_agent(self) -> None:
         command = [_LAUNCHER, "agent", "--servers", self.servers, "--socket", self.socket_path]
         command += ["--cache-directory", str(self._directory / "cache"), "--cache-size", "1GiB"]
+        for name, value in self._agent_options.items():
+            command += ["--" + name.replace("_", "-"), value]
         self._agent = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert self._agent.stdout is not None
         if not self._agent.stdout.readline():

@@ -6,13 +6,16 @@ import pytest
 import transaction
 from deployment import Deployment
 
+# ZODB's tests replace the default directory, and delete theirs before the servers stop.
+_TEMPORARY_ROOT = tempfile.gettempdir()
+
 
 @contextlib.contextmanager
-def _deploy(server_count=1, settings=()):
+def _deploy(server_count=1, settings=(), **agent_options):
     # A socket's path is limited to 107 bytes, which pytest's own directories can exceed.
     with (
-        tempfile.TemporaryDirectory() as directory,
-        Deployment(Path(directory), server_count, settings) as deployment,
+        tempfile.TemporaryDirectory(dir=_TEMPORARY_ROOT) as directory,
+        Deployment(Path(directory), server_count, settings, agent_options) as deployment,
     ):
         yield deployment
         transaction.abort()

@@ -11,9 +11,8 @@ import ZODB.config
 from BTrees.Length import Length
 from helpers import Resource, call_in_child, open_connection, open_database, wait_until
 from persistent.mapping import PersistentMapping
-from ZODB.blob import Blob
 from ZODB.Connection import TransactionMetaData
-from ZODB.POSException import ReadConflictError, StorageTransactionError, Unsupported
+from ZODB.POSException import ReadConflictError, StorageTransactionError
 from ZODB.utils import load_current, z64
 
 from tidemark_zodb import TidemarkStorage
@@ -105,16 +104,6 @@ class TestHealthyDeployment:
             with pytest.raises(ReadConflictError):
                 second.commit()
             second.abort()
-
-    def test_blobs_and_undo_are_unsupported(self, shared_deployment):
-        with open_database(shared_deployment) as database:
-            manager, root = open_connection(database)
-            root["blob"] = Blob(b"data")
-            with pytest.raises(Unsupported):
-                manager.commit()
-            manager.abort()
-            with pytest.raises(NotImplementedError):
-                database.undo(z64)
 
     @pytest.mark.parametrize("request_bytes", [b"\xff", b"\x06\x7f\xff\xff\xff"])
     def test_malformed_request_closes_only_its_connection(self, shared_deployment, request_bytes):

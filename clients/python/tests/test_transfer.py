@@ -23,7 +23,7 @@ from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, importing
 from tidemark_zodb.agent import MAX_CLAIMED_OID
-from tidemark_zodb.commit import ImportTransaction
+from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
 
@@ -225,10 +225,10 @@ def test_export_writes_no_deletion_for_an_object_after_its_snapshot(deployment, 
             connection.root()["later"] = PersistentMapping()
         return scan_oids(snapshot, *arguments)
 
-    scan_oids = TidemarkStorage.scan_oids
+    scan_oids = PinnedSnapshot.scan_oids
     with (
         open_database(deployment) as database,
-        mock.patch.object(TidemarkStorage, "scan_oids", create_object_and_scan),
+        mock.patch.object(PinnedSnapshot, "scan_oids", create_object_and_scan),
     ):
         export_file_storage(database.storage, str(tmp_path / "Copy.fs"))
     assert list(read_records(tmp_path / "Copy.fs")) == [z64]
@@ -264,9 +264,9 @@ def test_dangling_references_stay_dangling_and_writable(deployment, tmp_path):
 
 def test_database_that_has_deleted_an_oid_is_refused_and_stays_in_service(deployment, tmp_path):
     storage = TidemarkStorage(deployment.socket_path)
-    deletion = ImportTransaction({})
-    deletion.deleted_serials[p64(5000)] = z64
+    deletion = TransactionMetaData()
     storage.tpc_begin(deletion)
+    storage.deleteObject(p64(5000), z64, deletion)
     storage.tpc_vote(deletion)
     storage.tpc_finish(deletion)
     with pytest.raises(StorageError, match="needs a new database"):

@@ -4,7 +4,6 @@ import pytest
 import ZODB
 from BTrees.Length import Length
 from helpers import open_connection
-from ZODB.blob import BlobStorage
 from ZODB.DemoStorage import DemoStorage
 from ZODB.POSException import POSKeyError, ReadOnlyError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
@@ -85,7 +84,6 @@ class TestWrapperChecks:
         [
             (lambda storage: hide_interfaces(HexStorage(storage)), "hides"),
             (lambda storage: hide_interfaces(HexStorage(HexStorage(storage))), "hides"),
-            (lambda storage: BlobStorage("blobs", storage), "hides"),
             (UnregisteredStorage, "bypass"),
             (lambda storage: HexStorage(InstanceWrappingStorage(storage)), "bypass"),
             (lambda storage: UnregisteredStorage(HexStorage(storage)), "bypass"),

@@ -1,9 +1,11 @@
 """The requests of the agent's protocol, which docs/agent.md describes."""
 
+import io
+import os
 import struct
 import uuid
-from collections.abc import Callable, Iterable, Mapping
-from typing import Final, NamedTuple
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import BinaryIO, Final, NamedTuple
 
 from ZODB.POSException import ReadConflictError
 
@@ -39,14 +41,24 @@ _GREETING = b"TMAG\0\0\0\4"
     _LIST_OIDS,
     _FINISH_IF_HELD,
     _FIND_COMMIT,
-) = (bytes([code]) for code in range(15))
+    _CLAIM,
+    _UPLOAD_BLOB,
+    _LOAD_BLOB,
+    _LIST_COMMITS,
+    _HORIZON,
+    _SIZES,
+    _PACK,
+    _LOAD_REFERENCES,
+) = (bytes([code]) for code in range(23))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 
 _COUNT = struct.Struct(">I")
 _TID = struct.Struct(">q")
 _VERSION = struct.Struct(">qq?")
 _OID_AND_TID = struct.Struct(">8sq")
-_WRITE = struct.Struct(">8sq?")
+_WRITE = struct.Struct(">8sqB")
+_DELETION, _RECORD, _BLOB_RECORD = range(3)
+_UPLOAD_PART_BYTES = 1 << 20
 
 _MAX_COMMIT_BYTES = 256 << 20
 _MAX_COMMIT_OBJECTS = 1_000_000
@@ -60,6 +72,22 @@ class Write(NamedTuple):
     read_tid: int
     stored_bytes: bytes | None  # None deletes the object.
     referenced_oids: list[bytes] | None = None  # None if they are unknown.
+    blob_path: str | None = None  # Its blob's OID replaces the last 8 of ``stored_bytes``.
+
+
+class VoteOptions(NamedTuple):
+    allows_dangling_references: bool = False
+    # A reservation keeps other writers waiting until this connection's next vote or ``abort``.
+    reserves_after_conflict: bool = False
+    # The commits that it undoes. With any, it may store deleted objects.
+    undone_tids: Collection[int] = ()
+
+
+class Commit(NamedTuple):
+    tid: int
+    details: CommitDetails
+    oids: list[bytes]
+    linked_oids: list[bytes]  # The targets of the references that it added.
 
 
 class VoteConflict(Exception):
@@ -92,6 +120,9 @@ class AgentConnection(Transport):
             raise
         self.database_id = uuid.UUID(bytes=greeting[8:24])
         self.cluster_id = uuid.UUID(bytes=greeting[24:40])
+        self.temporary_directory = os.fsdecode(greeting[40:])
+        # The files that the agent has for this connection's next commit.
+        self.upload_indexes: dict[str, int] = {}
 
     def begin(
         self, latest: bool, previous_snapshot: bytes = NO_SNAPSHOT, own_commit_tid: int = 0
@@ -122,6 +153,44 @@ class AgentConnection(Transport):
     def get_oid_limit(self) -> int:
         return self._call_for_integer(_OID_LIMIT)
 
+    def claim_oids(self, highest_oid: int) -> None:
+        self._call(_CLAIM + _TID.pack(highest_oid))
+
+    def load_references(self, oid: bytes, snapshot: bytes) -> list[bytes] | None:
+        """Return the stored reference list, or None if it is incomplete."""
+        body = self._call(_LOAD_REFERENCES + _pack_oid(oid) + snapshot)
+        return _split_oids(body[1:]) if body[0] else None
+
+    def load_blob(self, blob_oid: bytes, snapshot: bytes) -> str | None:
+        """Return the blob's file, "" while its download continues, or None if it is absent."""
+        body = self._call(_LOAD_BLOB + blob_oid + snapshot + self._pack_tid_floor())
+        return os.fsdecode(body[1:]) if body[0] else None
+
+    def list_commits(
+        self, after_tid: int, last_tid: int, newest_first: bool, snapshot: bytes
+    ) -> list[Commit]:
+        """Return the first of the commits in ``(after_tid, last_tid]``; none at the end."""
+        fields = _TID.pack(after_tid) + _TID.pack(last_tid) + bytes([newest_first])
+        body = io.BytesIO(self._call(_LIST_COMMITS + fields + snapshot))
+        commits = []
+        while packed_tid := body.read(_TID.size):
+            details = CommitDetails(_read_counted(body).decode(), _read_counted(body))
+            oids, linked_oids = (_split_oids(_read_counted(body, 8)) for _ in range(2))
+            commits.append(Commit(_TID.unpack(packed_tid)[0], details, oids, linked_oids))
+        return commits
+
+    def get_horizon_tid(self) -> int:
+        return self._call_for_integer(_HORIZON)
+
+    def get_sizes(self) -> tuple[int, int]:
+        """Return the number of records, and the bytes of all current objects."""
+        record_count, size_bytes = struct.unpack(">qq", self._call(_SIZES + self._pack_tid_floor()))
+        return record_count, size_bytes
+
+    def collect_garbage(self, tid: int) -> bool:
+        """Return whether the collection has ended. If not, it continues; call this again."""
+        return bool(self._call_for_tid(_PACK + _TID.pack(tid)))
+
     def list_oids(self, first_oid: int, snapshot: bytes) -> list[bytes]:
         """Return the next OIDs that may exist in ``snapshot``, in order; none at the end."""
         return _split_oids(self._call(_LIST_OIDS + first_oid.to_bytes(8, "big") + snapshot))
@@ -140,27 +209,26 @@ class AgentConnection(Transport):
         writes: Mapping[bytes, Write],
         checks: Mapping[bytes, int],
         snapshot: bytes,
-        allow_dangling_references: bool,
-        reserve_after_conflict: bool,
+        options: VoteOptions,
         on_slow_reply: Callable[[], None] | None = None,
     ) -> bytes:
-        """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID.
-
-        A reservation keeps other writers waiting until this connection's next vote or ``abort``.
-        """
+        """Vote on ``writes`` and ``checks`` (read TID by OID), and return the commit ID."""
         sizes = [len(write.stored_bytes or b"") for write in writes.values()]
-        _check_limit("objects in a commit", len(writes) + len(checks), _MAX_COMMIT_OBJECTS)
-        _check_limit("bytes in an object", max(sizes, default=0), MAX_OBJECT_BYTES)
-        _check_limit("bytes in a commit", sum(sizes), _MAX_COMMIT_BYTES)
+        check_commit_limits(len(writes) + len(checks), max(sizes, default=0), sum(sizes))
         label, metadata = details.label.encode(), details.metadata
         _check_limit("bytes of user, description and extension", len(metadata), _MAX_METADATA_BYTES)
         parts = [_VOTE, _COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
         parts.append(_COUNT.pack(len(writes)))
-        for oid, (read_tid, stored_bytes, referenced_oids) in writes.items():
-            parts.append(_WRITE.pack(oid, read_tid, stored_bytes is not None))
+        for oid, (read_tid, stored_bytes, referenced_oids, blob_path) in writes.items():
+            if blob_path is not None:
+                upload_index = _COUNT.pack(self._upload_blob(blob_path))
+                parts += _WRITE.pack(oid, read_tid, _BLOB_RECORD), upload_index
+            else:
+                kind = _DELETION if stored_bytes is None else _RECORD
+                parts.append(_WRITE.pack(oid, read_tid, kind))
             if referenced_oids and max(referenced_oids) > MAX_OID:
                 # No such object can exist, and a reference list cannot name it.
-                if not allow_dangling_references:
+                if not options.allows_dangling_references:
                     raise DanglingReference(f"OID {max(referenced_oids).hex()} is above 2^40")
                 referenced_oids = [target for target in referenced_oids if target <= MAX_OID]
             if stored_bytes is not None:
@@ -169,17 +237,34 @@ class AgentConnection(Transport):
                 parts += _COUNT.pack(len(referenced_oids or ())), *(referenced_oids or ())
         parts.append(_COUNT.pack(len(checks)))
         parts += (_OID_AND_TID.pack(oid, read_tid) for oid, read_tid in checks.items())
-        parts += snapshot, bytes([allow_dangling_references, reserve_after_conflict])
+        parts += snapshot, bytes(options[:2])
+        parts += _COUNT.pack(len(options.undone_tids)), *map(_TID.pack, options.undone_tids)
         return self._call(b"".join(parts), on_slow_reply)
 
+    def _upload_blob(self, path: str) -> int:
+        if path not in self.upload_indexes:
+            with open(path, "rb") as file:
+                size_bytes = os.fstat(file.fileno()).st_size
+                status, body = self.send_request(
+                    _UPLOAD_BLOB + _TID.pack(size_bytes),
+                    further_parts=_read_parts(file, size_bytes),
+                )
+            if status != _OK:
+                raise _create_error(status, body)
+            self.upload_indexes[path] = int.from_bytes(body, "big")
+        return self.upload_indexes[path]
+
     def finish(self) -> int:
+        self.upload_indexes = {}
         return self._call_for_tid(_FINISH)
 
     def finish_if_held(self) -> int:
         """Like ``finish``, but raise ``UnavailableError`` instead of repeating a lost vote."""
+        self.upload_indexes = {}
         return self._call_for_tid(_FINISH_IF_HELD)
 
     def abort(self) -> None:
+        self.upload_indexes = {}
         self.send_notification(_ABORT)
 
     def resolve_commit(self, commit_id: bytes) -> int:
@@ -204,6 +289,33 @@ class AgentConnection(Transport):
         if status == _OK:
             return body
         raise _create_error(status, body)
+
+
+def get_snapshot_tid(snapshot: bytes) -> int:
+    return int.from_bytes(snapshot[HISTORY_BYTES:], "big")
+
+
+def move_snapshot(snapshot: bytes, tid: int) -> bytes:
+    """Return the snapshot at ``tid`` of the same history."""
+    return snapshot[:HISTORY_BYTES] + _TID.pack(tid)
+
+
+def check_commit_limits(object_count: int, max_object_bytes: int, total_bytes: int) -> None:
+    _check_limit("objects in a commit", object_count, _MAX_COMMIT_OBJECTS)
+    _check_limit("bytes in an object", max_object_bytes, MAX_OBJECT_BYTES)
+    _check_limit("bytes in a commit", total_bytes, _MAX_COMMIT_BYTES)
+
+
+def _read_parts(file: BinaryIO, size_bytes: int) -> Iterator[bytes]:
+    while size_bytes > 0:
+        if not (part := file.read(min(size_bytes, _UPLOAD_PART_BYTES))):
+            raise AgentError(f"{file.name} became {size_bytes} bytes shorter during its upload")
+        size_bytes -= len(part)
+        yield part
+
+
+def _read_counted(body: BinaryIO, item_bytes: int = 1) -> bytes:
+    return body.read(item_bytes * _COUNT.unpack(body.read(_COUNT.size))[0])
 
 
 def _pack_oid(oid: bytes) -> bytes:

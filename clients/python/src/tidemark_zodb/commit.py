@@ -5,10 +5,9 @@ import functools
 import os
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from transaction import Transaction
-from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
 from ZODB.utils import z64
 
@@ -17,14 +16,18 @@ from tidemark_zodb.agent import (
     AgentConnection,
     DanglingReference,
     VoteConflict,
+    VoteOptions,
     Write,
+    check_commit_limits,
 )
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
-from tidemark_zodb.metadata import CommitDetails
+from tidemark_zodb.metadata import STATE_LABEL, CommitDetails
 from tidemark_zodb.pool import ConnectionPool
-from tidemark_zodb.serials import to_tid
+from tidemark_zodb.revisions import RevisionReader
+from tidemark_zodb.serials import MAX_TID
+from tidemark_zodb.state import STATE_OID, DatabaseState, decode_state, encode_state
 
 _MAX_VOTES = 100
 _MAX_FINISHES = 10
@@ -38,50 +41,54 @@ _last_voted_commits: "weakref.WeakKeyDictionary[Transaction, weakref.ref[Pending
 )
 
 
-class ImportTransaction(TransactionMetaData):
-    """A batch of an import. Its records keep ``serials``, and may refer to later batches."""
-
-    def __init__(self, serials: dict[bytes, bytes]) -> None:
-        super().__init__(description="tidemark-zodb import")
-        self.serials = serials
-        self.deleted_serials: dict[bytes, bytes] = {}
+StateUpdate = Callable[[DatabaseState], DatabaseState]
 
 
 class PendingCommit:
     """What ZODB has stored since ``tpc_begin``. One thread uses it at a time.
 
-    From the vote on it owns a connection, whose end releases the vote's locks or its reservation.
+    From the vote on it owns a connection, whose end releases the vote's locks or its reservation,
+    and discards its uploads.
     """
 
-    def __init__(self, pool: ConnectionPool, transaction: TransactionMetaData) -> None:
+    def __init__(self, pool: ConnectionPool) -> None:
         self._pool = pool
         self.process_id = os.getpid()
         self.stores: dict[bytes, Store] = {}
         self.checks: dict[bytes, bytes] = {}
+        # A vote adds those of ``stores``.
+        self.writes: dict[bytes, Write] = {}
+        # The files that ``close`` deletes.
+        self.temporary_paths: list[str] = []
+        # Gives the database's state after this commit. None leaves it unread.
+        self.update_state: StateUpdate | None = self._end_copy
+        self.allows_dangling_references = False
+        self.undone_tids: set[int] = set()
+        # Whether the writes replace any current revision.
+        self.overwrites = False
         self.merged_oids: set[bytes] = set()
         # What a repeated vote has merged, after tpc_vote returned ``merged_oids``.
         self.late_merged_oids: set[bytes] = set()
+        self._stored_bytes = 0
         self._has_voted = False
         self._may_merge = True
         # The same transaction's next vote, in another database.
         self._next_commit: PendingCommit | None = None
         self._details = CommitDetails()
-        self._writes: dict[bytes, Write] = {}
         self._checked_tids: dict[bytes, int] = {}
         self._builder: WriteBuilder | None = None
         self._connection: AgentConnection | None = None
         self._commit_id = b""
         self._is_finishing = False
-        self._imported_serials: dict[bytes, bytes] = {}
-        self._allow_dangling_references = False
-        if isinstance(transaction, ImportTransaction):
-            self._imported_serials = transaction.serials
-            self._allow_dangling_references = True
-            for oid, serial in transaction.deleted_serials.items():
-                self._writes[oid] = Write(to_tid(serial), None)
 
-    def add_store(self, oid: bytes, read_serial: bytes, record: bytes) -> None:
-        self.stores[oid] = Store(read_serial, record, self._imported_serials.get(oid))
+    def add_store(self, oid: bytes, store: Store) -> None:
+        """Raise ``AgentError`` if that exceeds a limit of a commit."""
+        replaced = self.stores.get(oid)
+        record_bytes = len(store.record or b"")
+        stored_bytes = self._stored_bytes + record_bytes - len(replaced and replaced.record or b"")
+        check_commit_limits(len(self.stores) + (replaced is None), record_bytes, stored_bytes)
+        self._stored_bytes = stored_bytes
+        self.stores[oid] = store
 
     def vote(self, builder: WriteBuilder, details: CommitDetails, may_merge_later: bool) -> None:
         if self._builder is None:
@@ -91,13 +98,29 @@ class PendingCommit:
         self._builder = builder
         self._details = details
         for oid, store in self.stores.items():
-            self._writes[oid] = builder.create_write(oid, store)
+            self.writes[oid] = builder.create_write(oid, store)
         self._checked_tids = {
             oid: builder.find_read_tid(oid, serial) for oid, serial in self.checks.items()
         }
+        self._write_state()
         self._vote_until_granted()
         self._has_voted = True
         self._may_merge = may_merge_later
+
+    def _end_copy(self, state: DatabaseState) -> DatabaseState:
+        is_mounted = state.is_mounted or self._pool.endpoint.is_mounted
+        return state._replace(is_copying=False, is_mounted=is_mounted)
+
+    def _write_state(self) -> None:
+        """The first commit creates the state, so that it conflicts with the start of a copy."""
+        if self.update_state is None or (self.update_state == self._end_copy and not self.stores):
+            return
+        stored_bytes, start_tid, _ = RevisionReader(self._pool).load_version(STATE_OID, MAX_TID)
+        state = decode_state(stored_bytes, start_tid)
+        new_state = self.update_state(state)
+        self.writes.pop(STATE_OID, None)
+        if stored_bytes is None or new_state != state or self.overwrites:
+            self.writes[STATE_OID] = Write(start_tid, encode_state(new_state), [])
 
     def finish(self) -> int:
         """Return the commit's TID. No error that it raises is transient.
@@ -128,7 +151,7 @@ class PendingCommit:
         if (
             self._is_finishing
             and self._commit_id
-            and self._writes
+            and self.writes
             and self.process_id == os.getpid()
         ):
             # An interrupted finish may be in flight. It must not take effect after the next
@@ -136,6 +159,12 @@ class PendingCommit:
             with contextlib.suppress(CommitOutcomeUnknownError):
                 resolve_commit(self._pool, self._commit_id)
             self._is_finishing = False
+        self.delete_temporary_files()
+
+    def delete_temporary_files(self) -> None:
+        while self.temporary_paths and self.process_id == os.getpid():
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(self.temporary_paths.pop())
 
     def _record_vote_order(self) -> None:
         transaction = find_caller(Transaction, "commit")
@@ -177,7 +206,13 @@ class PendingCommit:
     def _release_connection(self) -> None:
         connection, self._connection = self._connection, None
         if connection is not None:
+            if connection.upload_indexes:
+                connection.abort()
             self._pool.return_connection(connection)
+
+    def _release_connection_without_uploads(self) -> None:
+        if self._connection is not None and not self._connection.upload_indexes:
+            self._release_connection()
 
     def _vote_until_granted(self) -> None:
         builder, may_merge = self._builder, self._may_merge
@@ -185,9 +220,7 @@ class PendingCommit:
         self._commit_id = b""
         self._release_connection()
         for vote_index in range(_MAX_VOTES):
-            may_reserve = may_merge and (
-                vote_index > 0 or len(self._writes) >= _LARGE_COMMIT_WRITES
-            )
+            may_reserve = may_merge and (vote_index > 0 or len(self.writes) >= _LARGE_COMMIT_WRITES)
             try:
                 self._commit_id = self._pool.retry_while_disconnected(
                     functools.partial(self._send_vote, builder.snapshot, may_reserve)
@@ -195,28 +228,43 @@ class PendingCommit:
                 return
             except VoteConflict as conflict:
                 if not may_reserve:
-                    self._release_connection()
-                for oid in self._find_conflicting_oids(builder, conflict):
-                    self._resolve_conflict(builder, oid, may_merge)
-            except DanglingReference:
-                self._release_connection()
-                builder.check_new_references(self._writes)
-                self._allow_dangling_references = True
+                    self._release_connection_without_uploads()
+                self._resolve_conflicts(builder, conflict, may_merge)
+            except DanglingReference as error:
+                self._release_connection_without_uploads()
+                if self.allows_dangling_references:  # A pack is collecting the target.
+                    raise ConflictError(str(error)) from error
+                builder.check_new_references(self.writes)
+                self.allows_dangling_references = True
         raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes")
 
     def _send_vote(self, snapshot: bytes, may_reserve: bool) -> bytes:
         if self._connection is None or self._connection.is_broken:
             self._release_connection()
             self._connection = self._pool.take_connection()
+        options = VoteOptions(self.allows_dangling_references, may_reserve, self.undone_tids)
         return self._connection.vote(
             self._details,
-            self._writes,
+            self.writes,
             self._checked_tids,
             snapshot,
-            self._allow_dangling_references,
-            may_reserve,
+            options,
             self._abort_later_votes if self._list_later_commits() else None,
         )
+
+    def _resolve_conflicts(
+        self, builder: WriteBuilder, conflict: VoteConflict, may_merge: bool
+    ) -> None:
+        oids = conflict.current_tids
+        for oid in oids if self.overwrites else self._find_conflicting_oids(builder, conflict):
+            if oid == STATE_OID and self.update_state is not None:
+                self._write_state()
+            elif not self.overwrites:
+                self._resolve_conflict(builder, oid, may_merge)
+            elif oid in self.writes:
+                self.writes[oid] = self.writes[oid]._replace(read_tid=oids[oid])
+                # The conflict does not tell whether that revision is a deletion.
+                self.undone_tids.update(filter(None, [oids[oid]]))
 
     def _find_conflicting_oids(
         self, builder: WriteBuilder, conflict: VoteConflict
@@ -224,7 +272,7 @@ class PendingCommit:
         """Yield the OIDs of ``conflict``, and then those that its size limit may have omitted."""
         yield from conflict.current_tids
         if len(conflict.current_tids) >= MAX_CONFLICT_OIDS:
-            written_tids = {oid: write.read_tid for oid, write in self._writes.items()}
+            written_tids = {oid: write.read_tid for oid, write in self.writes.items()}
             for oid, read_tid in (self._checked_tids | written_tids).items():
                 current = builder.find_current(oid) if read_tid else None
                 if current is not None and current.start_tid != read_tid:
@@ -240,13 +288,15 @@ class PendingCommit:
             self._checked_tids[oid] = current.start_tid
         store = self.stores.get(oid)
         if store is None:
-            if oid in self._writes:
+            if oid in self.writes:
                 raise ConflictError(oid=oid)
             return  # A checked object, or the target of a reference.
         if current is not None and current.serial == store.read_serial:
-            self._writes[oid] = self._writes[oid]._replace(read_tid=current.start_tid)
+            if store.record is None and current.start_tid == self.writes[oid].read_tid:
+                raise ConflictError("Another commit has linked the deleted object", oid=oid)
+            self.writes[oid] = self.writes[oid]._replace(read_tid=current.start_tid)
         elif may_merge:
-            self._writes[oid] = builder.merge_write(oid, store, current)
+            self.writes[oid] = builder.merge_write(oid, store, current)
             (self.late_merged_oids if self._has_voted else self.merged_oids).add(oid)
         else:
             raise ConflictError(oid=oid)
@@ -260,13 +310,28 @@ class PendingCommit:
             else:
                 tid = self._connection.finish()
         except (ConnectionError, UnavailableError):
-            may_be_saved = bool(self._writes) and self._connection.is_broken
+            may_be_saved = bool(self.writes) and self._connection.is_broken
             self._release_connection()
             return resolve_commit(self._pool, self._commit_id) if may_be_saved else 0
         except (VoteConflict, DanglingReference):
             tid = 0  # The agent repeated the vote after a failover.
         self._release_connection()
         return tid
+
+
+def commit_stores(commit: PendingCommit, builder: WriteBuilder, details: CommitDetails) -> int:
+    """Vote and finish outside ZODB's transactions, and return the commit's TID."""
+    with contextlib.closing(commit):
+        commit.vote(builder, details, may_merge_later=True)
+        return commit.finish()
+
+
+def commit_state(pool: ConnectionPool, update_state: StateUpdate) -> DatabaseState:
+    """Change only the database's state, and return the new one."""
+    commit = PendingCommit(pool)
+    commit.update_state = update_state
+    commit_stores(commit, WriteBuilder(pool), CommitDetails(STATE_LABEL))
+    return RevisionReader(pool).load_state()
 
 
 def resolve_commit(pool: ConnectionPool, commit_id: bytes) -> int:

@@ -11,5 +11,11 @@
     <key name="server-sync" datatype="boolean" default="false">
       <description>Whether each snapshot includes every commit saved before it.</description>
     </key>
+    <key name="pack-gc" datatype="boolean">
+      <description>
+        Whether a pack deletes unreachable objects. By default it does, unless the database was
+        ever opened beside others.
+      </description>
+    </key>
   </sectiontype>
 </component>

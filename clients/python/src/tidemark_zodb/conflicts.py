@@ -9,7 +9,7 @@ from ZODB.utils import z64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Write
 from tidemark_zodb.pool import ConnectionPool
-from tidemark_zodb.records import RecordTransform, encode_record, find_references
+from tidemark_zodb.records import IDENTITY, RecordTransform, encode_record, find_references
 from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
 
@@ -20,8 +20,13 @@ class Store(NamedTuple):
     """The arguments of ``IStorage.store``, after any wrapper's transformation."""
 
     read_serial: bytes
-    record: bytes
+    record: bytes | None  # None deletes the object.
     imported_serial: bytes | None = None
+    # A blob has either a file to upload, or the OID of bytes that are saved already.
+    blob_path: str | None = None
+    blob_oid: bytes | None = None
+    # The TID that must be current, where the serial does not tell it.
+    read_tid: int | None = None
 
 
 class _MergeInput:
@@ -41,15 +46,22 @@ class _MergeInput:
 class WriteBuilder:
     """Builds the writes of a transaction that read at ``snapshot``."""
 
-    def __init__(self, pool: ConnectionPool, snapshot: bytes, transform: RecordTransform) -> None:
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        snapshot: bytes = NO_SNAPSHOT,
+        transform: RecordTransform = IDENTITY,
+    ) -> None:
         self._pool = pool
         self._revisions = RevisionReader(pool)
         self.snapshot = snapshot
         self._transform = transform
 
     def create_write(self, oid: bytes, store: Store) -> Write:
-        read_tid = self.find_read_tid(oid, store.read_serial)
-        return self._encode_write(read_tid, store.record, store.imported_serial)
+        read_tid = store.read_tid
+        if read_tid is None:
+            read_tid = self.find_read_tid(oid, store.read_serial)
+        return self._encode_write(read_tid, store)
 
     def find_read_tid(self, oid: bytes, serial: bytes) -> int:
         """Return the TID that must be current if ``serial`` is."""
@@ -66,31 +78,43 @@ class WriteBuilder:
     def merge_write(self, oid: bytes, store: Store, current: Revision | None) -> Write:
         """Return ``store`` merged with ``current``, or raise ``ConflictError``."""
         base = None if store.read_serial == z64 else self._find_base(oid, store.read_serial)
-        if base is None or current is None:
+        if base is None or current is None or store.record is None or current.blob_oid:
             serials = current.serial if current else z64, store.read_serial
-            raise ConflictError(
-                oid=oid, serials=serials, data=self._transform.untransform(store.record)
-            )
+            data = store.record and self._transform.untransform(store.record)
+            raise ConflictError(oid=oid, serials=serials, data=data)
         merge_input = _MergeInput(self._transform, base, current)
         record = tryToResolveConflict(merge_input, oid, current.serial, base.serial, store.record)
-        return self._encode_write(current.start_tid, record)
+        return self._encode_write(current.start_tid, Store(store.read_serial, record))
+
+    def merge_records(self, oid: bytes, base: Revision, current: bytes, new: bytes) -> bytes:
+        """Apply the change from ``base`` to ``new`` to ``current``, or raise ``ConflictError``."""
+        merge_input = _MergeInput(self._transform, base)
+        record: bytes = tryToResolveConflict(merge_input, oid, z64, base.serial, new, current)
+        return record
+
+    def list_references(self, record: bytes | None) -> list[bytes]:
+        return [] if record is None else find_references(self._transform.untransform(record)) or []
 
     def check_new_references(self, writes: Mapping[bytes, Write]) -> None:
         """Refuse a reference to an absent object, unless a written object already had it.
 
         The server knows less: it has no reference list of an older release's records, and takes a
         reference that moves to another object, as in the split of a bucket, for a new one.
+        A caller without a snapshot, which is no connection, may store a parent before its child.
         """
         accepted_oids = set(writes)
         for oid, write in writes.items():
             if write.read_tid and (current := self.find_current(oid)):
-                pickles = self._transform.untransform(current.record)
-                accepted_oids.update(find_references(pickles) or ())
+                accepted_oids.update(self.list_references(current.record))
         for oid, write in writes.items():
             for target in write.referenced_oids or ():
-                if target not in accepted_oids and self.find_current(target) is None:
+                if target not in accepted_oids and self._is_dangling(target):
                     raise DanglingReferenceError(oid, target)
                 accepted_oids.add(target)
+
+    def _is_dangling(self, oid: bytes) -> bool:
+        stored_bytes, start_tid, _ = self._revisions.load_version(oid, MAX_TID)
+        return stored_bytes is None and (start_tid > 0 or self.snapshot != NO_SNAPSHOT)
 
     def _find_base(self, oid: bytes, serial: bytes) -> Revision | None:
         if self.snapshot != NO_SNAPSHOT:
@@ -101,8 +125,13 @@ class WriteBuilder:
                 return revision
         return self._revisions.find_by_serial(oid, serial)
 
-    def _encode_write(
-        self, read_tid: int, record: bytes, imported_serial: bytes | None = None
-    ) -> Write:
-        referenced_oids = find_references(self._transform.untransform(record))
-        return Write(read_tid, encode_record(record, imported_serial), referenced_oids)
+    def _encode_write(self, read_tid: int, store: Store) -> Write:
+        if store.record is None:
+            return Write(read_tid, None)
+        referenced_oids = find_references(self._transform.untransform(store.record))
+        if store.blob_oid is not None:
+            referenced_oids = [store.blob_oid]
+        # The agent fills in the OID of an upload.
+        blob_oid = z64 if store.blob_path else store.blob_oid
+        stored_bytes = encode_record(store.record, store.imported_serial, blob_oid)
+        return Write(read_tid, stored_bytes, referenced_oids, store.blob_path)

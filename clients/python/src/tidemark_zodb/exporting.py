@@ -1,63 +1,84 @@
 """Copies one snapshot into a new FileStorage, with its OIDs and serials."""
 
 import contextlib
-import itertools
 import os
+import shutil
 from collections.abc import Iterator
 
+from ZODB.BaseStorage import DataRecord
 from ZODB.FileStorage import FileStorage
-from ZODB.POSException import POSKeyError
-from ZODB.utils import u64, z64
+from ZODB.POSException import Unsupported
+from ZODB.utils import oid_repr, u64, z64
 
+from tidemark_zodb.blobs import load_blob_path
+from tidemark_zodb.iteration import Transaction, iterate_state
+from tidemark_zodb.pool import Endpoint
+from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.storage import TidemarkStorage
 
-_PREFETCH_OBJECTS = 4096
 
-
-def export_file_storage(storage: TidemarkStorage, path: str) -> int:
+def export_file_storage(
+    storage: TidemarkStorage, path: str, blob_directory: str | None = None
+) -> int:
     """Write one snapshot to a new FileStorage at ``path``, and return its record count."""
-    if os.path.lexists(path):
-        raise FileExistsError(f"{path} already exists")
+    for new_path in filter(None, (path, blob_directory)):
+        if os.path.lexists(new_path):
+            raise FileExistsError(f"{new_path} already exists")
     partial_path = path + ".partial"
-    with contextlib.closing(TidemarkStorage(storage.socket_path, server_sync=True)) as snapshot:
-        snapshot.poll_invalidations()
-        # A FileStorage takes each serial from a transaction, and those must be in order.
-        keys = sorted(
-            serial + oid for oid, _, serial in _read_records(snapshot, snapshot.scan_oids())
-        )
-        records = _read_records(snapshot, (key[8:] for key in keys))
-        deleted_oid = _find_last_deletion(snapshot, max((key[8:] for key in keys), default=z64))
-        with contextlib.closing(FileStorage(partial_path, create=True)) as target:
-            for serial, group in itertools.groupby(records, key=lambda record: record[2]):
-                transaction = snapshot.find_transaction(serial)
-                target.tpc_begin(transaction, serial)
-                for oid, data, _ in group:
-                    target.store(oid, z64, data, "", transaction)
-                if deleted_oid is not None and serial == keys[-1][:8]:
-                    # A FileStorage issues the OIDs above its highest record.
-                    target.restore(deleted_oid, serial, None, "", None, transaction)
-                target.tpc_vote(transaction)
-                target.tpc_finish(transaction)
+    partial_blob_directory = blob_directory and blob_directory.rstrip("/") + ".partial"
+    record_count = 0
+    with (
+        contextlib.closing(
+            PinnedSnapshot(Endpoint(storage.socket_path, storage.timeout))
+        ) as snapshot,
+        contextlib.closing(
+            FileStorage(partial_path, create=True, blob_dir=partial_blob_directory)
+        ) as target,
+    ):
+        for transaction, deleted_oid in _iterate_transactions(snapshot):
+            target.tpc_begin(transaction, transaction.tid)
+            for record in transaction:
+                _write_record(snapshot, target, transaction, record)
+                record_count += 1
+            if deleted_oid is not None:
+                # A FileStorage issues the OIDs above its highest record.
+                target.restore(deleted_oid, transaction.tid, None, "", None, transaction)
+            target.tpc_vote(transaction)
+            target.tpc_finish(transaction)
+    if blob_directory and partial_blob_directory:
+        os.rename(partial_blob_directory, blob_directory)
     os.rename(partial_path, path)
     os.replace(partial_path + ".index", path + ".index")
     for suffix in ".lock", ".tmp":
         with contextlib.suppress(FileNotFoundError):
             os.remove(partial_path + suffix)
-    return len(keys)
+    return record_count
 
 
-def _find_last_deletion(snapshot: TidemarkStorage, highest_live_oid: bytes) -> bytes | None:
-    """Return the highest deleted OID above ``highest_live_oid``, if there is one."""
-    oids = list(snapshot.scan_oids(u64(highest_live_oid) + 1))
-    return next(filter(snapshot.is_deleted, reversed(oids)), None)
+def _iterate_transactions(snapshot: PinnedSnapshot) -> Iterator[tuple[Transaction, bytes | None]]:
+    """The last one comes with the highest deleted OID, if that is above all others."""
+    previous, highest_oid = None, z64
+    for transaction in iterate_state(snapshot, z64, " "):
+        if previous is not None:
+            yield previous, None
+        previous = transaction
+        highest_oid = max(highest_oid, *(record.oid for record in transaction))
+    if previous is not None:
+        versions = snapshot.load_versions(snapshot.scan_oids(u64(highest_oid) + 1))
+        yield previous, max((oid for oid, version in versions if version[1]), default=None)
 
 
-def _read_records(
-    snapshot: TidemarkStorage, oids: Iterator[bytes]
-) -> Iterator[tuple[bytes, bytes, bytes]]:
-    """Yield the OID, data and serial of each of ``oids`` that exists."""
-    while batch := list(itertools.islice(oids, _PREFETCH_OBJECTS)):
-        snapshot.prefetch(batch)
-        for oid in batch:
-            with contextlib.suppress(POSKeyError):
-                yield oid, *snapshot.load(oid)
+def _write_record(
+    snapshot: PinnedSnapshot, target: FileStorage, transaction: Transaction, record: DataRecord
+) -> None:
+    revision = snapshot.revisions.find_at(record.oid, snapshot.tid)
+    if revision is None or revision.blob_oid is None:
+        target.restore(record.oid, record.tid, record.data, "", None, transaction)
+    elif target.blob_dir is None:
+        raise Unsupported(f"Object {oid_repr(record.oid)} is a blob; pass --blob-directory")
+    else:
+        copy_path = shutil.copyfile(
+            load_blob_path(snapshot.pool, snapshot.token, record.oid, revision),
+            os.path.join(target.temporaryDirectory(), "export"),
+        )
+        target.restoreBlob(record.oid, record.tid, record.data, copy_path, None, transaction)

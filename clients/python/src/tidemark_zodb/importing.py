@@ -4,34 +4,39 @@ import contextlib
 import hashlib
 import itertools
 import logging
+import os
 import pickle
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-from ZODB.blob import is_blob_record
+from ZODB.blob import FilesystemHelper, is_blob_record
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import ConflictError, POSKeyError, StorageError, Unsupported
 from ZODB.utils import load_current, oid_repr, p64, u64, z64
 
-from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, MAX_OID
-from tidemark_zodb.commit import ImportTransaction
+from tidemark_zodb.agent import MAX_CLAIMED_OID, MAX_OBJECT_BYTES, AgentConnection
+from tidemark_zodb.batches import split_batches
+from tidemark_zodb.commit import PendingCommit, StateUpdate, commit_state, commit_stores
+from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.records import find_references, find_weak_references
+from tidemark_zodb.metadata import CommitDetails
+from tidemark_zodb.pool import ConnectionPool, Endpoint
+from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
+from tidemark_zodb.restoring import has_objects, reserve_blob_oids
+from tidemark_zodb.revisions import RevisionReader
+from tidemark_zodb.scans import prefetch_objects
+from tidemark_zodb.serials import MAX_TID, to_serial
 from tidemark_zodb.source_files import check_file_end, open_complete_file
+from tidemark_zodb.state import IMPORT_LABEL, MARKER_OID, DatabaseState
 from tidemark_zodb.storage import TidemarkStorage
-
-# While this object exists, the servers refuse every other load and every commit that ignores it.
-# It holds the source's digest and the count of the records that are imported.
-_MARKER_OID = MAX_OID
-_MAX_OID_WITHOUT_MARKER = p64(2**28)
 
 _EMPTY_RECORD = pickle.dumps(object, 3) + pickle.dumps(None, 3)
 
 # Servers keep the last 2**30 OIDs for the nodes of maps.
 _MAX_IMPORTED_OID = p64(2**40 - 2**30 - 1)
 
-_BATCH_BYTES = 8 << 20
-_BATCH_OBJECTS = 4096
+# What a blob counts at least toward the size of its batch, since each has an upload of its own.
+_MIN_BLOB_BYTES = 32 << 10
 
 _logger = logging.getLogger(__name__)
 
@@ -40,67 +45,116 @@ class _Record(NamedTuple):
     oid: bytes
     data: bytes | None  # None deletes the OID, so that no new object can ever have it.
     serial: bytes
+    blob_path: str | None = None
+
+
+class _Source(NamedTuple):
+    file: FileStorage
+    digest: bytes
+    record_count: int
+    # Those that are deleted, or the targets of dangling references.
+    absent_oids: list[bytes]
+    highest_oid: bytes
+    blob_paths: dict[bytes, str]
 
 
 def import_file_storage(
-    path: str, storage: TidemarkStorage, untransform: Callable[[bytes], bytes] = bytes
+    path: str,
+    storage: TidemarkStorage,
+    untransform: Callable[[bytes], bytes] = bytes,
+    blob_directory: str | None = None,
 ) -> int:
     """Copy every current record, and return how many were written. A repeated call resumes.
 
     ``untransform`` returns the pickles of a record that a storage wrapper has transformed. They are
     only inspected; the record is copied as it is.
+
+    The marker holds the source's digest and the count of the records that are imported. The blobs
+    precede it, since none can be uploaded while it exists.
     """
-    with open_complete_file(path) as source:
-        digest, record_count, absent_oids, highest_oid = _inspect_source(source, untransform)
-        try:
-            marker, marker_serial = load_current(storage, _MARKER_OID)
-        except POSKeyError:
-            imported_count = _count_imported_records(source, storage)
-            if imported_count == record_count:
+    with (
+        open_complete_file(path) as file,
+        contextlib.closing(ConnectionPool(Endpoint(storage.socket_path, storage.timeout))) as pool,
+    ):
+        source = _inspect_source(file, untransform, blob_directory)
+        builder = WriteBuilder(pool, transform=RecordTransform(untransform=untransform))
+        if marker := RevisionReader(pool).find_at(MARKER_OID, MAX_TID):
+            if not marker.record.startswith(source.digest):
+                raise StorageError(
+                    f"The database holds an unfinished import of other data than {path};"
+                    " repeat that import, or import into a new database"
+                )
+            index, marker_serial = u64(marker.record[len(source.digest) :]), marker.serial
+        else:
+            index, marker_serial = _count_imported_records(source, pool), z64
+            if index == source.record_count:
                 return 0
-            marker, marker_serial = digest + p64(imported_count), z64
-        if not marker.startswith(digest):
-            raise StorageError(
-                f"The database holds an unfinished import of other data than {path};"
-                " repeat that import, or import into a new database"
-            )
-        index = u64(marker[len(digest) :])
         # The marker takes the database out of service, so all that can be refused is refused first.
-        oid_limit = p64(storage.get_oid_limit())
-        if marker_serial != z64 or oid_limit > p64(1):
-            writes = itertools.islice(_read_writes(source, absent_oids), index, None)
+        oid_limit = p64(pool.call(AgentConnection.get_oid_limit))
+        if marker or oid_limit > p64(1):
+            writes = itertools.islice(_read_writes(source), index, None)
             issued_writes = (record for record in writes if record.oid < oid_limit)
-            _check_oids_are_writable(storage, issued_writes, marker_serial)
-        check_file_end(source)
-        if marker_serial == z64 and highest_oid > _MAX_OID_WITHOUT_MARKER:
-            # Servers accept a claim that far only while the marker exists.
-            marker_serial = _commit_batch(storage, [], z64, marker)
+            _check_oids_are_writable(pool, issued_writes, marker_serial)
+        check_file_end(file)
         written_count = 0
-        for batch in _split_batches(
-            itertools.islice(_read_writes(source, absent_oids), index, None)
-        ):
-            check_file_end(source)
+        if not marker:
+            written_count = _import_blobs(source, index, pool, builder)
+            index += written_count
+            marker_serial = _create_marker(source, index, pool)
+        for batch in _split_batches(itertools.islice(_read_writes(source), index, None)):
+            check_file_end(file)
             index += len(batch)
-            next_marker = digest + p64(index) if batch[-1].oid != z64 else None
-            marker_serial = _commit_batch(storage, batch, marker_serial, next_marker)
+            commit = _create_commit(pool, batch)
+            next_marker = source.digest + p64(index) if batch[-1].oid != z64 else None
+            commit.add_store(MARKER_OID, Store(marker_serial, next_marker))
+            marker_serial = to_serial(commit_stores(commit, builder, CommitDetails(IMPORT_LABEL)))
             written_count += sum(record.data is not None for record in batch)
         return written_count
 
 
-def _inspect_source(
-    source: FileStorage, untransform: Callable[[bytes], bytes]
-) -> tuple[bytes, int, list[bytes], bytes]:
-    """Refuse what cannot be stored before anything is.
+def _import_blobs(source: _Source, index: int, pool: ConnectionPool, builder: WriteBuilder) -> int:
+    """Commit the blobs from ``index`` on, and return their number."""
+    if index >= len(source.blob_paths):
+        return 0
+    if RevisionReader(pool).load_state().first_blob_oid == z64:
+        pool.call(lambda connection: connection.claim_oids(u64(source.highest_oid)))
+        first_oid = reserve_blob_oids(pool)
+        commit_state(pool, lambda state: state._replace(first_blob_oid=first_oid))
+    blobs = itertools.islice(_read_records(source), index, len(source.blob_paths))
+    for batch in split_batches(
+        blobs, lambda record: max(_MIN_BLOB_BYTES, os.path.getsize(source.blob_paths[record.oid]))
+    ):
+        commit_stores(_create_commit(pool, batch), builder, CommitDetails(IMPORT_LABEL))
+    return len(source.blob_paths) - index
 
-    Return a digest, the record count, the OIDs that are deleted or the targets of dangling
-    references, and the highest OID that the file has used.
-    """
+
+def _create_marker(source: _Source, index: int, pool: ConnectionPool) -> bytes:
+    """Return the marker's serial. Its commit also lets an incremental copy follow the import."""
+    serial = source.file.lastTransaction()
+
+    def begin_copy(state: DatabaseState) -> DatabaseState:
+        return state._replace(
+            is_copying=True, copied_serial=serial, pack_serial=serial, has_verified_references=False
+        )
+
+    commit = _create_commit(pool, [], begin_copy)
+    commit.add_store(MARKER_OID, Store(z64, source.digest + p64(index)))
+    # An application may have created a root since the database was inspected.
+    commit.checks[z64] = z64
+    return to_serial(commit_stores(commit, WriteBuilder(pool), CommitDetails(IMPORT_LABEL)))
+
+
+def _inspect_source(
+    source: FileStorage, untransform: Callable[[bytes], bytes], blob_directory: str | None
+) -> _Source:
+    """Refuse what cannot be stored before anything is."""
     if _find_record(source, z64) is None:
         raise StorageError(f"{source.getName()} has no root object")
     digest = hashlib.sha256()
     record_count = dangling_count = 0
     absent_oids = set()
     highest_oid = z64
+    blob_paths = {}
     for oid in _iterate_oids(source):
         if highest_oid < oid <= _MAX_IMPORTED_OID:
             highest_oid = oid
@@ -116,7 +170,7 @@ def _inspect_source(
                 " wrote the file, pass its decoding function as --untransform MODULE:FUNCTION"
             )
         if is_blob_record(pickles):
-            raise Unsupported(f"Object {oid_repr(oid)} is a blob; Tidemark stores no blobs")
+            blob_paths[oid] = _find_blob_path(blob_directory, oid, serial)
         if oid > _MAX_IMPORTED_OID:
             raise Unsupported(f"The OID {oid_repr(oid)} is above {oid_repr(_MAX_IMPORTED_OID)}")
         if len(data) > MAX_OBJECT_BYTES - 12:  # The header for its serial has 12 bytes.
@@ -137,10 +191,20 @@ def _inspect_source(
         )
     max_absent_oid = max(highest_oid, MAX_CLAIMED_OID)
     claimable_oids = sorted(oid for oid in absent_oids if oid <= max_absent_oid)
-    return f"Data.fs {digest.hexdigest()} ".encode(), record_count, claimable_oids, highest_oid
+    name = f"Data.fs {digest.hexdigest()} ".encode()
+    return _Source(source, name, record_count, claimable_oids, highest_oid, blob_paths)
 
 
-def _find_record(storage: FileStorage | TidemarkStorage, oid: bytes) -> _Record | None:
+def _find_blob_path(blob_directory: str | None, oid: bytes, serial: bytes) -> str:
+    if blob_directory is None:
+        raise Unsupported(f"Object {oid_repr(oid)} is a blob; pass --blob-directory")
+    path: str = FilesystemHelper(blob_directory).getBlobFilename(oid, serial)
+    if not os.path.isfile(path):
+        raise StorageError(f"Object {oid_repr(oid)} is a blob, but its file {path} is missing")
+    return path
+
+
+def _find_record(storage: FileStorage, oid: bytes) -> _Record | None:
     try:
         return _Record(oid, *load_current(storage, oid))
     except POSKeyError:
@@ -153,44 +217,51 @@ def _iterate_oids(source: FileStorage) -> Iterator[bytes]:
     return itertools.chain(filter(z64.__ne__, source._index), [z64])
 
 
-def _read_records(source: FileStorage) -> Iterator[_Record]:
-    return filter(None, (_find_record(source, oid) for oid in _iterate_oids(source)))
+def _read_records(source: _Source) -> Iterator[_Record]:
+    """Yield the blobs first, and the root last."""
+    other_oids = (oid for oid in _iterate_oids(source.file) if oid not in source.blob_paths)
+    for oid in itertools.chain(source.blob_paths, other_oids):
+        if record := _find_record(source.file, oid):
+            yield record._replace(blob_path=source.blob_paths.get(oid))
 
 
-def _read_writes(source: FileStorage, absent_oids: list[bytes]) -> Iterator[_Record]:
-    """Yield the records, with the deletions of ``absent_oids`` just before the root."""
+def _read_writes(source: _Source) -> Iterator[_Record]:
+    """Yield the records, with the deletions of the absent OIDs just before the root."""
     for record in _read_records(source):
         if record.oid == z64:
-            yield from (_Record(oid, None, z64) for oid in absent_oids)
+            yield from (_Record(oid, None, z64) for oid in source.absent_oids)
         yield record
 
 
 def _check_oids_are_writable(
-    storage: TidemarkStorage, records: Iterable[_Record], marker_serial: bytes
+    pool: ConnectionPool, records: Iterable[_Record], marker_serial: bytes
 ) -> None:
     """Vote on a write of each OID and abort, to find those that are used, deleted or skipped."""
-    for batch in _split_batches(record._replace(data=_EMPTY_RECORD) for record in records):
-        with _begin_batch(storage, batch) as transaction:
+    for batch in _split_batches(_Record(each.oid, _EMPTY_RECORD, each.serial) for each in records):
+        with contextlib.closing(_create_commit(pool, batch)) as commit:
             if marker_serial != z64:
-                storage.checkCurrentSerialInTransaction(_MARKER_OID, marker_serial, transaction)
+                commit.checks[MARKER_OID] = marker_serial
             try:
-                storage.tpc_vote(transaction)
+                commit.vote(WriteBuilder(pool), CommitDetails(IMPORT_LABEL), may_merge_later=False)
             except (AgentError, ConflictError) as error:
                 raise StorageError(
                     f"An OID of the file is not writable ({error}); import needs a new database"
                 ) from error
 
 
-def _count_imported_records(source: FileStorage, storage: TidemarkStorage) -> int:
+def _count_imported_records(source: _Source, pool: ConnectionPool) -> int:
     """Return how many of the first records the database has, and refuse it if it has others."""
-    if storage.lastTransaction() == z64:
+    if not has_objects(pool.endpoint):
         return 0
+    revisions = RevisionReader(pool)
     imported_count = index = 0
     for batch in _split_batches(_read_records(source)):
-        storage.prefetch(record.oid for record in batch)
+        prefetch_objects(pool, [record.oid for record in batch])
         for record in batch:
-            if existing := _find_record(storage, record.oid):
-                if existing.data != record.data or imported_count != index:
+            if existing := revisions.find_at(record.oid, MAX_TID):
+                # The records of all blobs are equal, so only the serial tells them apart.
+                is_other_blob = record.blob_path and existing.serial != record.serial
+                if existing.record != record.data or is_other_blob or imported_count != index:
                     raise StorageError(
                         f"Object {oid_repr(record.oid)} already exists; import needs a new database"
                     )
@@ -200,44 +271,16 @@ def _count_imported_records(source: FileStorage, storage: TidemarkStorage) -> in
 
 
 def _split_batches(records: Iterable[_Record]) -> Iterator[list[_Record]]:
-    batch: list[_Record] = []
-    batch_bytes = 0
-    for record in records:
-        batch.append(record)
-        batch_bytes += len(record.data or b"")
-        if batch_bytes >= _BATCH_BYTES or len(batch) == _BATCH_OBJECTS:
-            yield batch
-            batch, batch_bytes = [], 0
-    if batch:
-        yield batch
+    return split_batches(records, lambda record: len(record.data or b""))
 
 
-@contextlib.contextmanager
-def _begin_batch(storage: TidemarkStorage, batch: list[_Record]) -> Iterator[ImportTransaction]:
-    """Yield a transaction with the writes of ``batch``, and abort it unless it has finished."""
-    transaction = ImportTransaction({record.oid: record.serial for record in batch})
-    transaction.deleted_serials.update((oid, serial) for oid, data, serial in batch if data is None)
-    storage.tpc_begin(transaction)
-    try:
-        for oid, data, _ in batch:
-            if data is not None:
-                storage.store(oid, z64, data, "", transaction)
-        yield transaction
-    finally:
-        storage.tpc_abort(transaction)
-
-
-def _commit_batch(
-    storage: TidemarkStorage, batch: list[_Record], marker_serial: bytes, next_marker: bytes | None
-) -> bytes:
-    """Commit ``batch`` with the marker's next state, and return the commit's serial."""
-    if next_marker is None and marker_serial != z64:
-        batch = [*batch, _Record(_MARKER_OID, None, marker_serial)]
-    with _begin_batch(storage, batch) as transaction:
-        if next_marker is not None:
-            storage.store(_MARKER_OID, marker_serial, next_marker, "", transaction)
-        if next_marker is not None and marker_serial == z64:
-            # An application may have created a root since the database was inspected.
-            storage.checkCurrentSerialInTransaction(z64, z64, transaction)
-        storage.tpc_vote(transaction)
-        return storage.tpc_finish(transaction)
+def _create_commit(
+    pool: ConnectionPool, batch: list[_Record], update_state: StateUpdate | None = None
+) -> PendingCommit:
+    """Its records keep their serials, and may refer to those of later batches."""
+    commit = PendingCommit(pool)
+    commit.allows_dangling_references = True
+    commit.update_state = update_state
+    for oid, data, serial, blob_path in batch:
+        commit.add_store(oid, Store(z64, data, serial, blob_path))
+    return commit

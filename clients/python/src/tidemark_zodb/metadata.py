@@ -1,19 +1,35 @@
 """Converts between a transaction's user, description and extension, and what a commit records.
 
 The label is the start of the description. The metadata has all three, and is empty if the label
-says everything::
+says everything. A copied transaction also keeps its serial and status, before them::
 
+    00 'T' 'M' 'R'  serial:8  status:1
     00 'T' 'M' 'Z'  user_length:4  description_length:4  user  description  extension_pickle
 """
 
 import struct
 from typing import NamedTuple
 
+from ZODB.BaseStorage import TransactionRecord
 from ZODB.Connection import TransactionMetaData
+
+from tidemark_zodb.serials import to_serial
+from tidemark_zodb.state import IMPORT_LABEL
 
 _MAGIC = b"\0TMZ"
 _HEADER = struct.Struct(">4sII")
+_COPY_MAGIC = b"\0TMR"
+_COPY_HEADER = struct.Struct(">4s8sc")
 _MAX_LABEL_CHARACTERS = 128
+
+# Tidemark's own commits have such a label. A transaction with one always has metadata.
+_INTERNAL_LABEL_PREFIX = "tidemark"
+_COLLECTION_LABEL = "tidemark gc"
+REFERENCES_LABEL = "tidemark references"
+STATE_LABEL = "tidemark-zodb state"
+_INTERNAL_LABELS = frozenset(
+    {"tidemark blob chunks", _COLLECTION_LABEL, REFERENCES_LABEL, STATE_LABEL, IMPORT_LABEL}
+)
 
 
 class CommitDetails(NamedTuple):
@@ -22,26 +38,58 @@ class CommitDetails(NamedTuple):
     label: str = ""
     metadata: bytes = b""
 
+    def is_collection(self) -> bool:
+        return self.label == _COLLECTION_LABEL and not self.metadata.startswith(b"\0TM")
+
+    def is_internal(self) -> bool:
+        """Return whether it is no transaction of the application."""
+        return self.label in _INTERNAL_LABELS and not self.metadata.startswith(b"\0TM")
+
 
 def encode_details(transaction: TransactionMetaData) -> CommitDetails:
-    user, description = transaction.user, transaction.description
-    extension = transaction.extension_bytes
+    details = _encode_fields(transaction)
+    is_only_label = (
+        not transaction.user
+        and not transaction.extension_bytes
+        and details.label.encode() == transaction.description
+        and not details.label.startswith(_INTERNAL_LABEL_PREFIX)
+    )
+    return CommitDetails(details.label) if is_only_label else details
+
+
+def encode_copied_details(
+    transaction: TransactionMetaData, serial: bytes, status: str
+) -> CommitDetails:
+    label, metadata = _encode_fields(transaction)
+    return CommitDetails(label, _COPY_HEADER.pack(_COPY_MAGIC, serial, status.encode()) + metadata)
+
+
+def _encode_fields(transaction: TransactionMetaData) -> CommitDetails:
+    # The constructor encodes text, but a program may assign it afterwards.
+    user, description = (
+        field.encode() if isinstance(field, str) else field
+        for field in (transaction.user, transaction.description)
+    )
     label = description.decode(errors="replace")[:_MAX_LABEL_CHARACTERS]
-    if not user and not extension and label.encode() == description:
-        return CommitDetails(label)
     header = _HEADER.pack(_MAGIC, len(user), len(description))
-    return CommitDetails(label, header + user + description + extension)
+    return CommitDetails(label, header + user + description + transaction.extension_bytes)
 
 
-def decode_details(details: CommitDetails) -> TransactionMetaData:
-    """Return the transaction's fields. The metadata of a client other than ZODB is ignored."""
+def decode_details(details: CommitDetails, tid: int) -> TransactionRecord:
+    """Return the fields of commit ``tid``. The metadata of a client other than ZODB is ignored."""
     label, metadata = details
+    serial, status = to_serial(tid), b" "
+    if metadata.startswith(_COPY_MAGIC):
+        _, serial, status = _COPY_HEADER.unpack_from(metadata)
+        metadata = metadata[_COPY_HEADER.size :]
     if not metadata.startswith(_MAGIC):
-        return TransactionMetaData(description=label)
+        return TransactionRecord(serial, status.decode(), b"", label, b"")
     _, user_length, description_length = _HEADER.unpack_from(metadata)
     user_end = _HEADER.size + user_length
     description_end = user_end + description_length
-    return TransactionMetaData(
+    return TransactionRecord(
+        serial,
+        status.decode(),
         metadata[_HEADER.size : user_end],
         metadata[user_end:description_end],
         metadata[description_end:],

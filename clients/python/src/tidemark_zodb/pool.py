@@ -22,6 +22,8 @@ class Endpoint:
     timeout: float
     database_id: uuid.UUID | None = None
     cluster_id: uuid.UUID | None = None
+    # Whether this process has opened the database beside others.
+    is_mounted: bool = False
 
     def open_connection(self) -> AgentConnection:
         connection = AgentConnection(self.socket_path)
@@ -70,7 +72,7 @@ class ConnectionPool:
         try:
             return action()
         except ConnectionError:
-            self.close_connections()  # They lead to the same agent.
+            self.close()  # They lead to the same agent.
         deadline = time.monotonic() + (self.endpoint.timeout if timeout is None else timeout)
         while True:
             try:
@@ -94,11 +96,11 @@ class ConnectionPool:
         """Unpin the snapshot of every idle connection, by closing all but one."""
         connection = self._pop_connection()
         if connection is not None:
-            self.close_connections()
+            self.close()
             connection.release()
             self.return_connection(connection)
 
-    def close_connections(self) -> None:
+    def close(self) -> None:
         while self._idle_connections and (connection := self._pop_connection()):
             connection.close()
 

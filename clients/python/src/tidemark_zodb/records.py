@@ -4,6 +4,11 @@ A record is stored as it is, and its serial is that of the commit. An imported r
 serial, and so its ``_p_mtime``, in a header that no pickle can start with::
 
     00 'T' 'M' 'Z'  serial:8  record
+
+The record of a blob also names the object that has its bytes. A serial of ``maxtid`` stands for
+that of the commit::
+
+    00 'T' 'M' 'Z'  ff*8  serial:8  record  blob_oid:8
 """
 
 import io
@@ -20,12 +25,13 @@ from tidemark_zodb.serials import to_serial
 
 _MAGIC = b"\0TMZ"
 _HEADER_BYTES = len(_MAGIC) + 8
+_BLOB_MAGIC = _MAGIC + b"\xff" * 8
 
 # PROTO, and MARK or GLOBAL in the protocols of Python 2.
 _PICKLE_START = re.compile(rb"\x80[\x02-\x05]|\(|c[\w.-]+\n[\w.]+\n")
 
 # What parsing raises for bytes that are not a pickle. Other exceptions come from signal handlers.
-_PARSE_ERRORS = (
+PARSE_ERRORS = (
     UnpicklingError,
     AssertionError,
     AttributeError,
@@ -49,7 +55,14 @@ class RecordTransform(NamedTuple):
     untransform: Callable[[bytes], bytes] = _return_unchanged
 
 
-def encode_record(record: bytes, imported_serial: bytes | None = None) -> bytes:
+IDENTITY = RecordTransform()
+
+
+def encode_record(
+    record: bytes, imported_serial: bytes | None = None, blob_oid: bytes | None = None
+) -> bytes:
+    if blob_oid is not None:
+        return _BLOB_MAGIC + (imported_serial or maxtid) + record + blob_oid
     if imported_serial is None and not record.startswith(_MAGIC):
         return record
     return _MAGIC + (imported_serial or maxtid) + record
@@ -59,8 +72,15 @@ def decode_record(stored_bytes: bytes, start_tid: int) -> tuple[bytes, bytes]:
     """Return the record and its serial, which is below the serial of every later revision."""
     if stored_bytes[:4] != _MAGIC:
         return stored_bytes, to_serial(start_tid)
+    if stored_bytes.startswith(_BLOB_MAGIC):
+        fields = stored_bytes[len(_BLOB_MAGIC) : -8]
+        return fields[8:], min(fields[:8], to_serial(start_tid))
     imported_serial = stored_bytes[len(_MAGIC) : _HEADER_BYTES]
     return stored_bytes[_HEADER_BYTES:], min(imported_serial, to_serial(start_tid))
+
+
+def find_blob_oid(stored_bytes: bytes) -> bytes | None:
+    return stored_bytes[-8:] if stored_bytes.startswith(_BLOB_MAGIC) else None
 
 
 def starts_like_pickle(record: bytes) -> bool:
@@ -76,7 +96,7 @@ def find_references(pickles: bytes) -> list[bytes] | None:
         return None
     try:
         oids: list[bytes] = list(dict.fromkeys(referencesf(pickles)))
-    except _PARSE_ERRORS:
+    except PARSE_ERRORS:
         return None
     return oids if all(len(oid) == 8 for oid in oids) else None
 

@@ -1,20 +1,32 @@
 """Reads an object's revisions outside a snapshot."""
 
+import contextlib
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from ZODB.Connection import TransactionMetaData
+from ZODB.BaseStorage import TransactionRecord
 from ZODB.POSException import POSKeyError, ReadConflictError
+from ZODB.utils import p64, u64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
-from tidemark_zodb.metadata import decode_details
+from tidemark_zodb.metadata import CommitDetails, decode_details
 from tidemark_zodb.pool import ConnectionPool
-from tidemark_zodb.records import decode_record
+from tidemark_zodb.records import decode_record, find_blob_oid
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
+from tidemark_zodb.state import STATE_OID, DatabaseState, decode_state
+
+# The record, its serial, and the serial of the next revision if there is one.
+RecordRange = tuple[bytes, bytes, bytes | None]
 
 
 class Revision(NamedTuple):
     record: bytes
+    serial: bytes
+    start_tid: int
+    blob_oid: bytes | None = None
+
+
+class Deletion(NamedTuple):
     serial: bytes
     start_tid: int
 
@@ -23,7 +35,7 @@ def to_revision(version: Version) -> Revision | None:
     stored_bytes, start_tid, _ = version
     if stored_bytes is None:
         return None
-    return Revision(*decode_record(stored_bytes, start_tid), start_tid)
+    return Revision(*decode_record(stored_bytes, start_tid), start_tid, find_blob_oid(stored_bytes))
 
 
 class RevisionReader:
@@ -33,6 +45,10 @@ class RevisionReader:
         self._snapshot = snapshot
         self._pool = pool
 
+    def load_state(self, tid: int = MAX_TID) -> DatabaseState:
+        stored_bytes, start_tid, _ = self.load_version(STATE_OID, tid)
+        return decode_state(stored_bytes, start_tid)
+
     def load_current(self, oid: bytes) -> Revision:
         revision = self.find_at(oid, MAX_TID)
         if revision is None:
@@ -40,14 +56,19 @@ class RevisionReader:
         return revision
 
     def find_at(self, oid: bytes, tid: int) -> Revision | None:
-        return to_revision(self._load_version(oid, tid))
+        return to_revision(self.load_version(oid, tid))
 
-    def load_with_end(self, oid: bytes, tid: int) -> tuple[bytes, bytes, bytes | None] | None:
-        """Return what ``IStorage.loadBefore`` does for the revision that covers ``tid``."""
-        stored_bytes, start_tid, end_tid = self._load_version(oid, tid)
+    def load_before(self, oid: bytes, serial: bytes) -> RecordRange | None:
+        """Return what ``IStorage.loadBefore`` does."""
+        tid = to_tid(p64(max(u64(serial) - 1, 0)))
+        if tid != MAX_TID:
+            state = self.load_state()
+            if tid < state.copy_end_tid or serial <= state.pack_serial:
+                return self._search_before(oid, serial, state)
+        stored_bytes, start_tid, end_tid = self.load_version(oid, tid)
         # The cache may know a shorter range than the true one.
         while end_tid != MAX_TID:
-            _, next_start_tid, next_end_tid = self._load_version(oid, end_tid)
+            _, next_start_tid, next_end_tid = self.load_version(oid, end_tid)
             if next_start_tid != start_tid:
                 break
             end_tid = next_end_tid
@@ -58,33 +79,76 @@ class RevisionReader:
             raise POSKeyError(oid)
         return None
 
+    def _search_before(self, oid: bytes, serial: bytes, state: DatabaseState) -> RecordRange | None:
+        """Compare serials, where a TID does not select the revision."""
+        end_serial = None
+        exists_later = False
+        for entry in self._iterate_until_horizon(oid, state):
+            if entry.serial < serial and isinstance(entry, Revision):
+                return entry.record, entry.serial, end_serial
+            if entry.serial < serial:
+                break
+            end_serial = entry.serial
+            exists_later |= isinstance(entry, Revision)
+        if not exists_later:
+            raise POSKeyError(oid)
+        if end_serial is not None and end_serial <= state.pack_serial:
+            raise ReadConflictError("The revision was removed by a pack or an import", oid=oid)
+        return None
+
     def find_by_serial(self, oid: bytes, serial: bytes) -> Revision | None:
         """Return the revision with ``serial``, if it is retained."""
-        try:
-            revision = self.find_at(oid, to_tid(serial))
-        except ReadConflictError:
-            revision = None
-        if revision is None:
-            # The revision may be imported, or may start below the horizon and end above it.
+        entry: Revision | Deletion | None = None
+        if serial > self.load_state().pack_serial:
+            with contextlib.suppress(ReadConflictError):
+                entry = self.find_at(oid, to_tid(serial))
+        if entry is None or entry.serial != serial:
+            # The revision may be copied, or may start below the horizon and end above it.
             older = (each for each in self.iterate_history(oid) if each.serial <= serial)
-            revision = next(older, None)
-        return revision if revision is not None and revision.serial == serial else None
+            entry = next(older, None)
+        return entry if isinstance(entry, Revision) and entry.serial == serial else None
 
-    def iterate_history(self, oid: bytes) -> Iterator[Revision]:
-        """Yield the retained revisions, newest first."""
-        tid = MAX_TID
-        try:
-            while revision := self.find_at(oid, tid):
-                yield revision
-                tid = revision.start_tid - 1
-        except ReadConflictError:
-            return
+    def iterate_history(self, oid: bytes) -> Iterator[Revision | Deletion]:
+        """Yield the retained revisions and deletions, newest first."""
+        state = self.load_state()
+        with contextlib.suppress(ReadConflictError):
+            yield from self._iterate_until_horizon(oid, state)
 
-    def find_transaction(self, tid: int) -> TransactionMetaData:
-        """Return the user, description and extension of a commit, as far as they are retained."""
-        return decode_details(
-            self._pool.call(lambda connection: connection.find_commit(tid, self._snapshot))
+    def _iterate_until_horizon(
+        self, oid: bytes, state: DatabaseState
+    ) -> Iterator[Revision | Deletion]:
+        """Raise ``ReadConflictError`` at the horizon. A collected object has no history."""
+        tid, later_serial = MAX_TID, None
+        while (version := self.load_version(oid, tid))[1]:
+            start_tid = version[1]
+            entry: Revision | Deletion | None = to_revision(version)
+            if entry is None:
+                details = self.find_commit(start_tid)
+                if details.is_collection():
+                    return
+                entry = Deletion(decode_details(details, start_tid).tid, start_tid)
+            if entry.serial != later_serial:  # A corrected reference list keeps the serial.
+                yield entry
+            if entry.serial <= state.pack_serial:
+                return
+            tid, later_serial = start_tid - 1, entry.serial
+
+    def is_collected(self, oid: bytes) -> bool:
+        stored_bytes, start_tid, _ = self.load_version(oid, MAX_TID)
+        return (
+            stored_bytes is None and start_tid > 0 and self.find_commit(start_tid).is_collection()
         )
 
-    def _load_version(self, oid: bytes, tid: int) -> Version:
+    def find_transaction(self, serial: bytes, start_tid: int) -> TransactionRecord:
+        """Return the transaction of a revision. Its fields are empty unless they are retained."""
+        for tid in dict.fromkeys((start_tid, to_tid(serial))):
+            transaction = decode_details(self.find_commit(tid), tid)
+            if transaction.tid == serial:
+                return transaction
+        return TransactionRecord(serial, " ", b"", b"", b"")
+
+    def find_commit(self, tid: int) -> CommitDetails:
+        return self._pool.call(lambda connection: connection.find_commit(tid, self._snapshot))
+
+    def load_version(self, oid: bytes, tid: int) -> Version:
         return self._pool.call(lambda connection: connection.load_at(oid, tid, self._snapshot))

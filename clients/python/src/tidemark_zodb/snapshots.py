@@ -1,12 +1,9 @@
 """The snapshot of one ZODB connection, and the invalidations on the way to the next."""
 
 import uuid
-from collections.abc import Iterator
-from operator import methodcaller
 
 from ZODB.Connection import Connection
 from ZODB.POSException import POSError
-from ZODB.utils import u64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
 from tidemark_zodb.errors import UnavailableError
@@ -89,12 +86,6 @@ class SnapshotTracker:
         # The load may replace an object of that commit with its older revision.
         self._own_commit_tid = 0
         return self._pool.call(lambda connection: connection.load(oid, snapshot))
-
-    def scan_oids(self, first_oid: int) -> Iterator[bytes]:
-        snapshot = self.require_snapshot()
-        while oids := self._pool.call(methodcaller("list_oids", first_oid, snapshot)):
-            yield from oids
-            first_oid = u64(oids[-1]) + 1
 
     def require_snapshot(self) -> bytes:
         if self._is_advancing:

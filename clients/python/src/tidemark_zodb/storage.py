@@ -4,18 +4,15 @@ import contextlib
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable
 from pathlib import Path
-from typing import Any, NoReturn
+from types import SimpleNamespace
+from typing import IO, Any
 
 from transaction.interfaces import TransientError
+from ZODB import interfaces
+from ZODB.blob import BlobFile, is_blob_record
 from ZODB.Connection import Connection, TransactionMetaData
-from ZODB.interfaces import (
-    IMultiCommitStorage,
-    IMVCCAfterCompletionStorage,
-    IStorageWrapper,
-    ReadVerifyingStorage,
-)
 from ZODB.POSException import (
     ConflictError,
     POSKeyError,
@@ -25,23 +22,30 @@ from ZODB.POSException import (
 )
 from ZODB.serialize import ObjectWriter
 from ZODB.TimeStamp import TimeStamp
-from ZODB.utils import maxtid, p64, u64, z64
+from ZODB.UndoLogCompatible import UndoLogCompatible
+from ZODB.utils import maxtid, z64
 from zope.interface import implementer
 
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
+from tidemark_zodb.blobs import consume_file, load_blob_path
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.commit import PendingCommit, resolve_commit
-from tidemark_zodb.conflicts import WriteBuilder
-from tidemark_zodb.errors import UnavailableError
+from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
+from tidemark_zodb.iteration import CurrentRecords, Transaction, open_iterator
 from tidemark_zodb.metadata import encode_details
+from tidemark_zodb.mounts import record_mount
 from tidemark_zodb.oids import OidAllocator
+from tidemark_zodb.packing import ReferenceFinder, pack_database
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import decode_record
-from tidemark_zodb.revisions import RevisionReader
-from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
+from tidemark_zodb.restoring import CopiedCommit, copy_transactions, load_copy_state
+from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
+from tidemark_zodb.scans import prefetch_objects
+from tidemark_zodb.serials import MAX_TID, to_serial
 from tidemark_zodb.snapshots import SnapshotTracker
+from tidemark_zodb.undo import Undo, UndoEntry, list_undo_entries
 from tidemark_zodb.wrapper_checks import (
     PROBE_OID,
     ProbeStored,
@@ -54,7 +58,16 @@ from tidemark_zodb.wrapper_checks import (
 from tidemark_zodb.wrappers import Wrapping
 
 
-@implementer(IMVCCAfterCompletionStorage, IMultiCommitStorage, ReadVerifyingStorage)
+@implementer(
+    interfaces.IMVCCAfterCompletionStorage,
+    interfaces.IMultiCommitStorage,
+    interfaces.ReadVerifyingStorage,
+    interfaces.IBlobStorageRestoreable,
+    interfaces.IStorageUndoable,
+    interfaces.IStorageIteration,
+    interfaces.IStorageCurrentRecordIteration,
+    interfaces.IExternalGC,
+)
 class TidemarkStorage:
     """A storage behind the ``tidemark agent`` at ``socket_path``.
 
@@ -65,6 +78,8 @@ class TidemarkStorage:
 
     ``timeout`` is how many seconds a call waits for an absent agent. With ``server_sync``, each
     snapshot includes every commit saved before it, at the cost of a round through the cluster.
+    ``pack_gc`` says whether a pack deletes unreachable objects. By default it does, unless the
+    database was ever opened beside others.
     """
 
     def __init__(
@@ -73,11 +88,14 @@ class TidemarkStorage:
         read_only: bool = False,
         timeout: float = 10.0,
         server_sync: bool = False,
+        pack_gc: bool | None = None,
     ) -> None:
         self.socket_path = str(Path(socket_path).absolute())
+        self.timeout = timeout
         self._read_only = read_only
         self._is_wrapper_read_only: Callable[[], bool] = lambda: False
         self._server_sync = server_sync
+        self._pack_gc = pack_gc
         self._pool = ConnectionPool(Endpoint(self.socket_path, timeout))
         self._snapshots = SnapshotTracker(self._pool, server_sync)
         self._oids = OidAllocator(self._pool)
@@ -85,15 +103,21 @@ class TidemarkStorage:
         self._reads_snapshots = False
         self._is_explicit_begin = True
         self._checks_pickles = False
+        # The wrapper whose blob methods this instance's connection does not call.
+        self._bypassed_blob_wrapper: object = None
+        self._current_records = CurrentRecords()
         # The server orders concurrent commits, so there is no commit lock to be left held.
         self._commits: weakref.WeakKeyDictionary[TransactionMetaData, PendingCommit] = (
+            weakref.WeakKeyDictionary()
+        )
+        self._undos: weakref.WeakKeyDictionary[TransactionMetaData, Undo] = (
             weakref.WeakKeyDictionary()
         )
 
     def new_instance(self) -> "TidemarkStorage":
         endpoint = self._pool.endpoint
         instance = type(self)(
-            self.socket_path, self._read_only, endpoint.timeout, self._server_sync
+            self.socket_path, self._read_only, endpoint.timeout, self._server_sync, self._pack_gc
         )
         instance._pool.endpoint = endpoint
         instance._wrapping = self._wrapping.derive_for_instance()
@@ -110,12 +134,13 @@ class TidemarkStorage:
         storage = self if connection is None else connection.db().storage
         return HistoricalInstance(storage.new_instance(), before)
 
-    def registerDB(self, wrapper: IStorageWrapper) -> None:
+    def registerDB(self, wrapper: interfaces.IStorageWrapper) -> None:
         self._wrapping = self._wrapping.add_wrapper(wrapper)
 
     def close(self) -> None:
         self._abort_commits()
-        self._pool.close_connections()
+        self._current_records.close()
+        self._pool.close()
 
     release = close
 
@@ -136,6 +161,12 @@ class TidemarkStorage:
             check_connection_is_wrapped(connection, self._load_stored_root)
             # That check is complete only if the wrappers can store its probe.
             self._checks_pickles = connection._storage is self and self.isReadOnly()
+            load_blob = getattr(connection.db().storage, "loadBlob", self.loadBlob)
+            owner = getattr(load_blob, "__self__", load_blob)
+            if connection._storage is self and not isinstance(owner, TidemarkStorage):
+                self._bypassed_blob_wrapper = owner
+        if connection is not None:
+            record_mount(self._pool, connection, self.isReadOnly())
         return self._snapshots.advance(self._is_explicit_begin, connection)
 
     def _load_stored_root(self) -> bytes | None:
@@ -188,7 +219,7 @@ class TidemarkStorage:
                 raise POSKeyError(oid)
             record, serial = decode_record(stored_bytes, start_tid)
         else:
-            record, serial, _ = self._revisions.load_current(oid)
+            record, serial = self._revisions.load_current(oid)[:2]
         record = self._wrapping.applied.untransform(record)
         if self._checks_pickles:
             check_record_is_pickle(oid, record)
@@ -199,7 +230,7 @@ class TidemarkStorage:
             if tid == maxtid and (self._reads_snapshots or oid == PROBE_OID):
                 # ZODB.utils.load_current, which wrappers use as their load, must read the snapshot.
                 return *self._load_record(oid), None
-            found = self._revisions.load_with_end(oid, to_tid(p64(max(u64(tid) - 1, 0))))
+            found = self._revisions.load_before(oid, tid)
         except BaseException as error:
             return *self._handle_failed_load(oid, error), None
         if found is None:
@@ -217,54 +248,91 @@ class TidemarkStorage:
         return self._revisions.load_current(oid).serial
 
     def history(self, oid: bytes, size: int = 1) -> list[dict[str, object]]:
-        """Return the retained revisions, newest first."""
+        """Return the retained revisions, newest first. A deletion has the size 0."""
         revisions = self._revisions
-        revisions.load_current(oid)  # Raises for an absent object.
         entries = []
-        for revision in itertools.islice(revisions.iterate_history(oid), size):
-            transaction = revisions.find_transaction(revision.start_tid)
+        for entry in itertools.islice(revisions.iterate_history(oid), size):
+            transaction = revisions.find_transaction(entry.serial, entry.start_tid)
             entries.append(
                 {
                     **transaction.extension,
-                    "tid": revision.serial,
-                    "time": TimeStamp(revision.serial).timeTime(),
-                    "size": len(revision.record),
+                    "tid": entry.serial,
+                    "time": TimeStamp(entry.serial).timeTime(),
+                    "size": len(entry.record) if isinstance(entry, Revision) else 0,
                     "user_name": transaction.user,
                     "description": transaction.description,
                 }
             )
+        if not entries:
+            revisions.load_current(oid)  # Raises for an absent object.
         return entries
 
-    def find_transaction(self, serial: bytes) -> TransactionMetaData:
-        """Return the user, description and extension of a commit; empty if none is retained."""
-        return self._revisions.find_transaction(to_tid(serial))
-
     def prefetch(self, oids: Iterable[bytes]) -> None:
-        oid_list = list(oids)
-        with contextlib.suppress(UnavailableError):  # The load that needs an object reports it.
-            self._pool.call(lambda connection: connection.prefetch(oid_list), timeout=0)
+        prefetch_objects(self._pool, list(oids))
 
     def lastTransaction(self) -> bytes:
-        """Return a serial at or after the last commit that the agent knows, or zero if none."""
+        """Return a serial at or after the last commit that the agent knows, or zero if none.
+
+        Until a copy's first ordinary commit, it is that of the last copied transaction.
+        """
         # ZODB's adapter for storages without snapshots calls this first.
         check_snapshots_are_exposed(self._wrapping.wrapper)
-        has_root = RevisionReader(self._pool).find_at(z64, MAX_TID) is not None
-        if not has_root and self.get_oid_limit() == 1:
+        revisions = RevisionReader(self._pool)
+        state, _ = load_copy_state(revisions)
+        if state.is_copying:
+            return state.copied_serial
+        if (
+            not revisions.find_at(z64, MAX_TID)
+            and self._pool.call(AgentConnection.get_oid_limit) == 1
+        ):
             return to_serial(0)
         return to_serial(self._pool.call(AgentConnection.get_last_tid))
 
-    def scan_oids(self, first_oid: int = 0) -> Iterator[bytes]:
-        """Yield the OID of every object, deleted ones included, and maybe later ones, in order."""
-        return self._snapshots.scan_oids(first_oid)
+    def iterator(
+        self, start: bytes | None = None, stop: bytes | None = None
+    ) -> Generator[Transaction, None, None]:
+        """Yield the oldest retained state, grouped by serial, and then each later transaction."""
+        return open_iterator(self._pool.endpoint, start, stop)
 
-    def is_deleted(self, oid: bytes) -> bool:
-        """Return whether the snapshot includes a deletion of ``oid``."""
-        stored_bytes, start_tid, _ = self._snapshots.load(oid)
-        return stored_bytes is None and start_tid > 0
+    def record_iternext(
+        self, next: bytes | None = None
+    ) -> tuple[bytes, bytes, bytes, bytes | None]:
+        found = self._current_records.find_next(self._pool, next or z64)
+        if found is None:
+            raise ValueError(f"No object has an OID from {(next or z64).hex()} on")
+        oid, revision, next_oid = found
+        return oid, revision.serial, revision.record, next_oid
 
-    def get_oid_limit(self) -> int:
-        """Return the lowest OID above all that have been issued."""
-        return self._pool.call(AgentConnection.get_oid_limit)
+    # Blobs.
+
+    def loadBlob(self, oid: bytes, serial: bytes) -> str:
+        self._check_blobs_are_wrapped()
+        revision = to_revision(self._snapshots.load(oid)) if self._reads_snapshots else None
+        if revision is None or revision.serial != serial:
+            revision = self._revisions.find_by_serial(oid, serial)
+        return load_blob_path(self._pool, self._require_snapshot(), oid, revision)
+
+    def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: object = None) -> IO[bytes]:
+        path = self.loadBlob(oid, serial)
+        return open(path, "rb") if blob is None else BlobFile(path, "r", blob)
+
+    def temporaryDirectory(self) -> str:
+        return self._pool.call(lambda connection: connection.temporary_directory)
+
+    @property
+    def fshelper(self) -> SimpleNamespace:
+        """What ``ZODB.blob.copyTransactionsFromTo`` needs of its destination."""
+        return SimpleNamespace(temp_dir=self.temporaryDirectory())
+
+    def is_blob_record(self, record: bytes | None) -> bool:
+        return bool(record and is_blob_record(self._wrapping.stored.untransform(record)))
+
+    def _check_blobs_are_wrapped(self) -> None:
+        if self._bypassed_blob_wrapper is not None:
+            raise Unsupported(
+                f"The wrapper {type(self._bypassed_blob_wrapper).__name__} overrides loadBlob, but"
+                " connections would bypass it; define new_instance in every wrapper"
+            )
 
     # Commits.
 
@@ -272,15 +340,20 @@ class TidemarkStorage:
         self._check_writable()
         return self._oids.allocate_oid(self._snapshots.snapshot)
 
-    def tpc_begin(self, transaction: TransactionMetaData, tid: bytes | None = None) -> None:
+    def tpc_begin(
+        self, transaction: TransactionMetaData, tid: bytes | None = None, status: str = " "
+    ) -> None:
+        """A ``tid`` copies a transaction, which is possible until the first ordinary commit."""
         if not isinstance(transaction, ProbeTransaction):
             self._check_writable()
-        if tid is not None:
-            raise Unsupported("The server assigns transaction IDs")
         if transaction in self._commits:
             raise StorageTransactionError("Duplicate tpc_begin calls for the same transaction")
         self._snapshots.record_commit_start()
-        self._commits[transaction] = PendingCommit(self._pool, transaction)
+        self._commits[transaction] = (
+            PendingCommit(self._pool)
+            if tid is None
+            else CopiedCommit(self._pool, transaction, tid, status)
+        )
 
     def store(
         self,
@@ -290,18 +363,79 @@ class TidemarkStorage:
         version: str,
         transaction: TransactionMetaData,
     ) -> None:
-        if oid != PROBE_OID:
-            self._check_writable()
-        commit = self._get_commit(transaction)
-        record = self._wrapping.applied.transform(data)
         if oid == PROBE_OID:
-            raise ProbeStored(record)
-        read_serial = serial or z64
+            self._get_commit(transaction)
+            raise ProbeStored(self._wrapping.applied.transform(data))
+        self._add_store(oid, serial, data, None, transaction)
+
+    def storeBlob(
+        self,
+        oid: bytes,
+        oldserial: bytes | None,
+        data: bytes,
+        blobfilename: str,
+        version: str,
+        transaction: TransactionMetaData,
+    ) -> None:
+        self._check_blobs_are_wrapped()
+        self._add_store(oid, oldserial, data, blobfilename, transaction)
+
+    def deleteObject(self, oid: bytes, serial: bytes, transaction: TransactionMetaData) -> None:
+        self._add_store(oid, serial, None, None, transaction)
+
+    def restore(
+        self,
+        oid: bytes,
+        serial: bytes,
+        data: bytes | None,
+        version: str,
+        prev_txn: bytes | None,
+        transaction: TransactionMetaData,
+    ) -> None:
+        self._check_is_copied(transaction)
+        self._add_store(oid, None, data, None, transaction)
+
+    def restoreBlob(
+        self,
+        oid: bytes,
+        serial: bytes,
+        data: bytes,
+        blobfilename: str,
+        prev_txn: bytes | None,
+        transaction: TransactionMetaData,
+    ) -> None:
+        self._check_is_copied(transaction)
+        self._add_store(oid, None, data, blobfilename, transaction)
+
+    def copyTransactionsFrom(self, other: interfaces.IStorageIteration) -> None:
+        self._check_writable()
+        copy_transactions(other, self._pool, self._wrapping.stored)
+
+    def _check_is_copied(self, transaction: TransactionMetaData) -> None:
+        self._check_writable()
+        if not isinstance(self._get_commit(transaction), CopiedCommit):
+            raise StorageTransactionError("restore needs the transaction's ID in tpc_begin")
+
+    def _add_store(
+        self,
+        oid: bytes,
+        serial: bytes | None,
+        data: bytes | None,
+        blob_path: str | None,
+        transaction: TransactionMetaData,
+    ) -> None:
+        self._check_writable()
+        commit = self._get_commit(transaction)
+        if blob_path is not None:
+            blob_path = consume_file(blob_path, self.temporaryDirectory())
+            commit.temporary_paths.append(blob_path)
+        record = None if data is None else self._wrapping.applied.transform(data)
+        read_serial = serial if isinstance(serial, bytes) and serial else z64
         if self._snapshots.is_superseded(oid):
             raise ConflictError(oid=oid)
         if read_serial != z64:
             self._snapshots.record_store(oid)
-        commit.add_store(oid, read_serial, record)
+        commit.add_store(oid, Store(read_serial, record, blob_path=blob_path))
 
     def checkCurrentSerialInTransaction(
         self, oid: bytes, serial: bytes, transaction: TransactionMetaData
@@ -310,22 +444,28 @@ class TidemarkStorage:
 
     def tpc_vote(self, transaction: TransactionMetaData) -> list[bytes]:
         commit = self._get_commit(transaction)
-        builder = WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
-        # Only an invalidation can report a merge after the vote.
-        commit.vote(
-            builder, encode_details(transaction), may_merge_later=self._snapshots.was_polled
-        )
+        undo = self._undos.get(transaction)
+        with contextlib.nullcontext() if undo is None else undo.check_vote():
+            # Only an invalidation can report a merge after the vote.
+            commit.vote(
+                self._create_builder(), encode_details(transaction), self._snapshots.was_polled
+            )
         return list(commit.merged_oids)
+
+    def _create_builder(self) -> WriteBuilder:
+        return WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
 
     def tpc_finish(
         self, transaction: TransactionMetaData, func: Callable[[bytes], object] = lambda _: None
     ) -> bytes:
         commit = self._get_commit(transaction)
         tid = commit.finish()
-        if commit.stores:
+        # A connection does not hold what an undo has written.
+        if self._undos.pop(transaction, None) is None and commit.stores:
             self._snapshots.record_commit(tid, commit.merged_oids, commit.late_merged_oids)
         del self._commits[transaction]
-        serial = to_serial(tid)
+        commit.delete_temporary_files()
+        serial = commit.serial if isinstance(commit, CopiedCommit) else to_serial(tid)
         func(serial)
         return serial
 
@@ -338,6 +478,7 @@ class TidemarkStorage:
         commit = self._commits.get(transaction)
         if commit is not None:
             commit.close()
+            self._undos.pop(transaction, None)
             del self._commits[transaction]
 
     def _abort_commits(self) -> None:
@@ -360,7 +501,35 @@ class TidemarkStorage:
         if self.isReadOnly():
             raise ReadOnlyError()
 
-    # Description, and what Tidemark does not do.
+    # Undo and pack.
+
+    def supportsUndo(self) -> bool:
+        return True
+
+    def undoLog(
+        self, first: int = 0, last: int = -20, filter: Callable[[UndoEntry], bool] | None = None
+    ) -> list[UndoEntry]:
+        return list_undo_entries(self._pool.endpoint, first, last, filter)
+
+    undoInfo = UndoLogCompatible.undoInfo
+
+    def undo(
+        self, transaction_id: bytes, transaction: TransactionMetaData
+    ) -> tuple[bytes, list[bytes]]:
+        """Return no serial, which only ``tpc_finish`` knows, and the OIDs that the undo writes."""
+        self._check_writable()
+        commit = self._get_commit(transaction)
+        if transaction not in self._undos:
+            self._undos[transaction] = Undo(self._pool.endpoint, commit, self._create_builder())
+        return z64, self._undos[transaction].undo_transaction(transaction_id)
+
+    def pack(self, pack_time: float, referencesf: ReferenceFinder, gc: bool | None = None) -> None:
+        self._check_writable()
+        pack_database(
+            self._pool.endpoint, pack_time, referencesf, self._pack_gc if gc is None else gc
+        )
+
+    # Description.
 
     def getName(self) -> str:
         return f"tidemark:{self.socket_path}"
@@ -377,21 +546,11 @@ class TidemarkStorage:
         return self._read_only or self._is_wrapper_read_only()
 
     def getSize(self) -> int:
-        """Return 0, which stands for an unknown size; ``tidemark status`` reports disk use."""
-        return 0
+        """Return the bytes that the current objects take on one server, blobs included."""
+        return self._pool.call(AgentConnection.get_sizes)[1]
 
-    __len__ = getSize
+    def __len__(self) -> int:
+        return self._pool.call(AgentConnection.get_sizes)[0]
 
     def __bool__(self) -> bool:
         return True
-
-    def supportsUndo(self) -> bool:
-        return False
-
-    def undo(self, transaction_id: bytes, transaction: TransactionMetaData) -> NoReturn:
-        self._check_writable()
-        raise Unsupported("Tidemark does not support undo")
-
-    def pack(self, pack_time: float, referencesf: object) -> NoReturn:
-        self._check_writable()
-        raise Unsupported("Tidemark reclaims old revisions by itself, and collects no garbage")

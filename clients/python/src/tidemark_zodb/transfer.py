@@ -22,6 +22,7 @@ def main() -> None:
         metavar="MODULE:FUNCTION",
         help="lets import inspect the records of a compressed or encrypted file",
     )
+    parser.add_argument("--blob-directory", help="the blob-dir of the FileStorage")
     parser.add_argument("file", help="the FileStorage to read, or to create")
     arguments = parser.parse_args()
     try:
@@ -31,9 +32,13 @@ def main() -> None:
     try:
         with contextlib.closing(TidemarkStorage(arguments.socket)) as storage:
             if arguments.direction == "import":
-                record_count = import_file_storage(arguments.file, storage, untransform)
+                record_count = import_file_storage(
+                    arguments.file, storage, untransform, arguments.blob_directory
+                )
             else:
-                record_count = export_file_storage(storage, arguments.file)
+                record_count = export_file_storage(
+                    storage, arguments.file, arguments.blob_directory
+                )
     except (OSError, POSError) as error:
         sys.exit(f"tidemark-zodb: {error}")
     print(f"Copied {record_count} objects")

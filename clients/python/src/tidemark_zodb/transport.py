@@ -6,7 +6,7 @@ import socket
 import struct
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from tidemark_zodb.errors import UnavailableError
 
@@ -64,6 +64,7 @@ class Transport:
         request: bytes,
         has_reply: bool = True,
         on_slow_reply: Callable[[], None] | None = None,
+        further_parts: Iterable[bytes] = (),
     ) -> tuple[int, bytes]:
         """Return the reply's status and body. ``on_slow_reply`` runs after 1 s without a reply."""
         if self.is_broken or self._process_id != os.getpid():
@@ -74,6 +75,8 @@ class Transport:
         try:
             if request:
                 self._socket.sendall(request)
+            for part in further_parts:
+                self._socket.sendall(part)
             if on_slow_reply is not None and not self._wait_for_reply(_SLOW_REPLY_SECONDS):
                 on_slow_reply()
             reply = self._receive_reply() if has_reply else (0, b"")

@@ -63,7 +63,7 @@ def check_snapshots_are_exposed(registered_wrapper: IStorageWrapper | None) -> N
         registered_wrapper is None or IMVCCStorage.providedBy(registered_wrapper)
     ):
         raise Unsupported(
-            "A wrapper, such as <blobstorage>, hides TidemarkStorage's IMVCCStorage interface, so"
+            "A wrapper hides TidemarkStorage's IMVCCStorage interface, so"
             " ZODB would miss other processes' commits; every wrapper must provide the interfaces"
             " of the storage"
         )

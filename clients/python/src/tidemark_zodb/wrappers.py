@@ -10,10 +10,8 @@ from ZODB.interfaces import IStorageWrapper
 from ZODB.mvccadapter import MVCCAdapter
 from ZODB.POSException import Unsupported
 
-from tidemark_zodb.records import RecordTransform
+from tidemark_zodb.records import IDENTITY, RecordTransform
 from tidemark_zodb.wrapper_checks import check_snapshots_are_exposed
-
-_IDENTITY = RecordTransform()
 
 
 @dataclass(frozen=True)
@@ -23,12 +21,12 @@ class Wrapping:
     # The wrapper that calls this instance, if any.
     wrapper: IStorageWrapper | None = None
     # Between pickles and stored records, for references and conflict resolution.
-    stored: RecordTransform = _IDENTITY
+    stored: RecordTransform = IDENTITY
     # The part of that which this instance applies in its loads and stores.
-    applied: RecordTransform = _IDENTITY
+    applied: RecordTransform = IDENTITY
 
     def add_wrapper(self, wrapper: IStorageWrapper) -> "Wrapping":
-        if self.applied is not _IDENTITY:
+        if self.applied is not IDENTITY:
             raise Unsupported(
                 f"The wrapper {type(wrapper).__name__} defines new_instance, and the wrapper below"
                 " it does not; define new_instance in both or in neither"
@@ -44,4 +42,4 @@ class Wrapping:
         if self.wrapper is None:
             return self
         wraps_instances = hasattr(type(self.wrapper), "new_instance")
-        return Wrapping(None, self.stored, _IDENTITY if wraps_instances else self.stored)
+        return Wrapping(None, self.stored, IDENTITY if wraps_instances else self.stored)

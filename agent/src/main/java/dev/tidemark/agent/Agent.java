@@ -32,6 +32,9 @@ public final class Agent implements AutoCloseable {
 
   private final TidemarkClient client;
   private final Path socketPath;
+  private final WorkerAccess access;
+  private final BlobCache blobCache;
+  private final PackRuns packRuns;
   private final long agentId = new SecureRandom().nextLong();
   private final int maxConnections = computeMaxConnections();
   private final RecentChanges recentChanges = new RecentChanges();
@@ -42,16 +45,19 @@ public final class Agent implements AutoCloseable {
   private boolean isRefusing;
 
   /**
-   * Listens on {@code socketPath}, which only its owner may use, and replaces a dead agent's
-   * socket.
+   * Listens on {@code socketPath}, and replaces a dead agent's socket.
    *
    * @throws BindException if another agent is running there
    */
-  public Agent(TidemarkClient client, Path socketPath) throws IOException {
+  public Agent(TidemarkClient client, Path socketPath, WorkerAccess access, BlobCache blobCache)
+      throws IOException {
+    this.access = access;
+    this.blobCache = blobCache;
+    packRuns = new PackRuns(client);
     this.client = client;
     this.socketPath = socketPath;
     issuedOids = new IssuedOids(client);
-    listener = new AgentSocket(socketPath);
+    listener = new AgentSocket(socketPath, access);
     recentChanges.follow(client);
   }
 
@@ -88,7 +94,7 @@ public final class Agent implements AutoCloseable {
     if (!isClosed && !listener.isLinked()) {
       LOG.warn("The socket {} or its lock file was deleted; creating both again", socketPath);
       listener.close();
-      listener = new AgentSocket(socketPath);
+      listener = new AgentSocket(socketPath, access);
     }
   }
 
@@ -100,7 +106,8 @@ public final class Agent implements AutoCloseable {
     }
     WorkerSnapshot snapshot = new WorkerSnapshot(client, recentChanges, agentId);
     WorkerSession session =
-        new WorkerSession(client, new WorkerChannel(socket), snapshot, issuedOids);
+        new WorkerSession(
+            client, new WorkerChannel(socket), snapshot, issuedOids, blobCache, packRuns);
     Thread thread =
         Thread.ofPlatform()
             .daemon()

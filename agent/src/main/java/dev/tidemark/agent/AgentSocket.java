@@ -16,7 +16,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,26 +33,25 @@ final class AgentSocket implements AutoCloseable {
   private @Nullable Object lockKey;
 
   /**
-   * Listens on {@code socketPath}, which only its owner may use, and replaces a dead agent's
-   * socket.
+   * Listens on {@code socketPath}, and replaces a dead agent's socket.
    *
    * @throws BindException if another agent is running there
    */
-  AgentSocket(Path socketPath) throws IOException {
+  AgentSocket(Path socketPath, WorkerAccess access) throws IOException {
     this.socketPath = socketPath;
     lockPath = socketPath.resolveSibling(socketPath.getFileName() + ".lock");
     lockFile = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     selector = Selector.open();
     try {
-      bindSocket();
+      bindSocket(access);
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  private void bindSocket() throws IOException {
+  private void bindSocket(WorkerAccess access) throws IOException {
     if (lockFile.tryLock() == null) {
       throw new BindException("Another agent is listening on " + socketPath);
     }
@@ -64,7 +62,7 @@ final class AgentSocket implements AutoCloseable {
       Files.delete(socketPath);
     }
     listener.bind(UnixDomainSocketAddress.of(socketPath), BACKLOG);
-    Files.setPosixFilePermissions(socketPath, PosixFilePermissions.fromString("rw-------"));
+    access.setPermissions(socketPath, "rw-", "rw-");
     listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
     socketKey = findFileKey(socketPath);
     lockKey = findFileKey(lockPath);

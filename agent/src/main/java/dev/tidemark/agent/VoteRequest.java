@@ -3,9 +3,12 @@ package dev.tidemark.agent;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     existed
  * @param snapshot the snapshot that the worker read, if any
  * @param reservesAfterConflict whether the worker will merge what conflicts and vote again
+ * @param undoneTids the commits that it undoes; with any, it may store deleted objects
  */
 record VoteRequest(
     String label,
@@ -32,14 +36,28 @@ record VoteRequest(
     long[] checks,
     @Nullable SnapshotToken snapshot,
     boolean allowsDanglingReferences,
-    boolean reservesAfterConflict) {
+    boolean reservesAfterConflict,
+    long[] undoneTids) {
   private static final int MAX_REFERENCES = Limits.ENVELOPE_ALLOWANCE_BYTES;
 
   private static final long IMPOSSIBLE_TID = 1;
 
-  /** {@code readTid} is 0 for a new object, and {@code data} is null for a delete. */
+  private static final int NO_UPLOAD = -1;
+
+  // The kinds of writes on the wire.
+  private static final int DELETION = 0;
+  private static final int BLOB_RECORD = 2;
+
+  /**
+   * {@code readTid} is 0 for a new object, and {@code data} is null for a delete. With an {@code
+   * uploadIndex}, the new blob's OID replaces the end of {@code data}, and is the only reference.
+   */
   record ObjectWrite(
-      long oid, long readTid, byte @Nullable [] data, long @Nullable [] referencedOids) {}
+      long oid,
+      long readTid,
+      byte @Nullable [] data,
+      long @Nullable [] referencedOids,
+      int uploadIndex) {}
 
   static VoteRequest read(WorkerChannel channel) throws IOException {
     String label =
@@ -51,17 +69,23 @@ record VoteRequest(
     for (int count = channel.readCount(Limits.MAX_COMMIT_OBJECTS); count > 0; count--) {
       long oid = channel.in.readLong();
       long readTid = channel.in.readLong();
-      if (!channel.in.readBoolean()) {
-        writes.add(new ObjectWrite(oid, readTid, null, null));
+      int kind = channel.in.readUnsignedByte();
+      if (kind == DELETION) {
+        writes.add(new ObjectWrite(oid, readTid, null, null, NO_UPLOAD));
         continue;
       }
+      int uploadIndex = kind == BLOB_RECORD ? channel.readCount(Integer.MAX_VALUE) : NO_UPLOAD;
       byte[] data = channel.readBytes(Math.min(Limits.MAX_OBJECT_BYTES, remainingBytes));
+      if (uploadIndex != NO_UPLOAD && data.length < Long.BYTES) {
+        throw new ProtocolException("The record of a blob has only " + data.length + " bytes");
+      }
       remainingBytes -= data.length;
       boolean isComplete = channel.in.readBoolean();
       long[] referencedOids =
           channel.readLongs(channel.readCount(Math.min(MAX_REFERENCES, remainingReferences)));
       remainingReferences -= referencedOids.length;
-      writes.add(new ObjectWrite(oid, readTid, data, isComplete ? referencedOids : null));
+      writes.add(
+          new ObjectWrite(oid, readTid, data, isComplete ? referencedOids : null, uploadIndex));
     }
     long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
     return new VoteRequest(
@@ -71,12 +95,17 @@ record VoteRequest(
         checks,
         SnapshotToken.read(channel.in),
         channel.in.readBoolean(),
-        channel.in.readBoolean());
+        channel.in.readBoolean(),
+        channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
   }
 
   LongStream streamCreatedOids() {
     return writes.stream()
-        .filter(write -> write.readTid() == 0 && write.oid() != ImportMarker.OID)
+        .filter(
+            write ->
+                write.readTid() == 0
+                    && write.oid() != ImportMarker.OID
+                    && write.oid() != Limits.CLIENT_STATE_OID)
         .mapToLong(ObjectWrite::oid);
   }
 
@@ -94,15 +123,25 @@ record VoteRequest(
         .collect(Collectors.toSet());
   }
 
-  void addTo(Transaction transaction, TidemarkClient client) {
+  void addTo(Transaction transaction, TidemarkClient client, WorkerBlobs blobs) {
     Set<Long> usedOids = null;
     transaction.setLabel(label).setMetadata(metadata);
     if (allowsDanglingReferences) {
       transaction.allowDanglingReferences();
     }
+    // The servers refuse loads of an unfinished import, so the cache must not answer them.
+    transaction.setCacheAdmission(!ImportMarker.isImportLabel(label));
+    if (undoneTids.length > 0) {
+      transaction.markAsUndo(undoneTids);
+    }
+    // Only the commits that correct reference lists have this label without metadata.
+    boolean replacesReferences =
+        label.equals(GarbageOptions.REFERENCES_LABEL) && metadata.length == 0;
     for (ObjectWrite write : writes) {
       byte[] data = write.data();
       long[] referencedOids = write.referencedOids();
+      References references =
+          referencedOids == null ? References.UNKNOWN : References.of(referencedOids);
       if (data == null && write.readTid() == 0) {
         usedOids = usedOids == null ? findUsedOids(client) : usedOids;
         if (usedOids.contains(write.oid())) {
@@ -112,12 +151,14 @@ record VoteRequest(
         }
       } else if (data == null) {
         transaction.deleteIfCurrent(write.oid(), write.readTid());
+      } else if (write.uploadIndex() != NO_UPLOAD) {
+        long blobOid = transaction.createBlob(blobs.getUpload(write.uploadIndex()));
+        ByteBuffer.wrap(data).putLong(data.length - Long.BYTES, blobOid);
+        transaction.storeIfCurrent(write.oid(), write.readTid(), data, References.of(blobOid));
+      } else if (replacesReferences) {
+        transaction.replaceReferences(write.oid(), write.readTid(), data, references);
       } else {
-        transaction.storeIfCurrent(
-            write.oid(),
-            write.readTid(),
-            data,
-            referencedOids == null ? References.UNKNOWN : References.of(referencedOids));
+        transaction.storeIfCurrent(write.oid(), write.readTid(), data, references);
       }
     }
     for (int index = 0; index < checks.length; index += 2) {

@@ -7,6 +7,7 @@ import dev.tidemark.agent.WorkerChannel.Status;
 import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.DatabaseSize;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
@@ -19,14 +20,21 @@ import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectDescription;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one worker's requests in order, on that worker's thread. */
@@ -49,8 +57,29 @@ final class WorkerSession implements AutoCloseable {
     LOAD_AT,
     LIST_OIDS,
     FINISH_IF_HELD,
-    FIND_COMMIT
+    FIND_COMMIT,
+    CLAIM,
+    UPLOAD_BLOB,
+    LOAD_BLOB,
+    LIST_COMMITS,
+    HORIZON,
+    SIZES,
+    PACK,
+    LOAD_REFERENCES
   }
+
+  /** The requests that a restore makes repeatable, with a new snapshot. */
+  private static final Set<Opcode> SNAPSHOT_OPCODES =
+      EnumSet.of(
+          Opcode.LOAD,
+          Opcode.LOAD_AT,
+          Opcode.FIND_COMMIT,
+          Opcode.VOTE,
+          Opcode.LOAD_BLOB,
+          Opcode.LIST_COMMITS);
+
+  /** A download or pack that takes longer is answered as incomplete, and goes on. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
   private static final Opcode[] OPCODES = Opcode.values();
 
@@ -58,6 +87,8 @@ final class WorkerSession implements AutoCloseable {
   private final WorkerChannel channel;
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
+  private final PackRuns packRuns;
+  private final WorkerBlobs blobs;
   private final WorkerVote vote;
   private volatile boolean isCommitting;
   private volatile boolean isStopping;
@@ -66,19 +97,26 @@ final class WorkerSession implements AutoCloseable {
       TidemarkClient client,
       WorkerChannel channel,
       WorkerSnapshot snapshot,
-      IssuedOids issuedOids) {
+      IssuedOids issuedOids,
+      BlobCache blobCache,
+      PackRuns packRuns) {
     this.client = client;
     this.channel = channel;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
-    this.vote = new WorkerVote(client, snapshot, issuedOids);
+    this.packRuns = packRuns;
+    this.blobs = new WorkerBlobs(client, blobCache);
+    this.vote = new WorkerVote(client, snapshot, issuedOids, blobs);
   }
 
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
   void run() throws IOException, InterruptedException {
     ClusterIdentity identity = client.getClusterIdentity();
-    ByteBuffer greeting = createReply(Status.OK, 5 * Long.BYTES).putLong(GREETING);
-    channel.send(putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId()));
+    byte[] directory = encodePath(blobs.getTemporaryDirectory());
+    ByteBuffer greeting =
+        createReply(Status.OK, 5 * Long.BYTES + directory.length).putLong(GREETING);
+    putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId());
+    channel.send(greeting.put(directory));
     try {
       for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
@@ -125,16 +163,14 @@ final class WorkerSession implements AutoCloseable {
     } catch (HistoryDivergedException e) {
       // A restore has ended the snapshot. If the client has failed for good, the next BEGIN says
       // so.
-      boolean usesSnapshot =
-          opcode == Opcode.LOAD
-              || opcode == Opcode.LOAD_AT
-              || opcode == Opcode.FIND_COMMIT
-              || opcode == Opcode.VOTE;
-      return createReply(usesSnapshot ? Status.UNAVAILABLE : Status.ERROR, e);
+      return createReply(SNAPSHOT_OPCODES.contains(opcode) ? Status.UNAVAILABLE : Status.ERROR, e);
     } catch (RefusedException e) {
       boolean isDangling = e.getCode() == ErrorCode.DANGLING_REFERENCE;
       return createReply(isDangling ? Status.DANGLING_REFERENCE : Status.ERROR, e);
-    } catch (TidemarkException | IllegalArgumentException | IllegalStateException e) {
+    } catch (TidemarkException
+        | IllegalArgumentException
+        | IllegalStateException
+        | UncheckedIOException e) {
       return createReply(Status.ERROR, e);
     }
   }
@@ -179,6 +215,35 @@ final class WorkerSession implements AutoCloseable {
         long[] id = channel.readLongs(3);
         yield createReply(client.resolveCommit(new CommitId(id[0], id[1], id[2])).orElse(0));
       }
+      case CLAIM -> {
+        issuedOids.claimOids(LongStream.of(channel.in.readLong()));
+        yield createReply(Status.OK, 0);
+      }
+      case UPLOAD_BLOB -> createReply(blobs.receiveUpload(channel, channel.in.readLong()));
+      case LOAD_BLOB ->
+          loadBlob(channel.in.readLong(), SnapshotToken.read(channel.in), channel.in.readLong());
+      case LIST_COMMITS ->
+          listCommits(
+              channel.in.readLong(),
+              channel.in.readLong(),
+              channel.in.readBoolean(),
+              SnapshotToken.read(channel.in));
+      case HORIZON -> createReply(client.getHistory().getHorizonTid());
+      case SIZES -> {
+        awaitTid(channel.in.readLong());
+        DatabaseSize size = client.measureSize();
+        yield createReply(Status.OK, 2 * Long.BYTES)
+            .putLong(size.objectCount())
+            .putLong(size.sizeBytes());
+      }
+      case PACK -> {
+        boolean hasEnded = packRuns.awaitRun(channel.in.readLong(), MAX_WAIT);
+        try (ReadTransaction latest = client.beginLatest()) {
+          yield createReply(hasEnded ? latest.getSnapshotTid() : 0);
+        }
+      }
+      case LOAD_REFERENCES ->
+          loadReferences(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
       case LAST_TID -> {
         awaitTid(channel.in.readLong());
         try (ReadTransaction verified = client.beginRead()) {
@@ -219,12 +284,73 @@ final class WorkerSession implements AutoCloseable {
   }
 
   private ByteBuffer listOids(long firstOid, @Nullable SnapshotToken token) {
-    var _ = resume(token);
+    ReadTransaction transaction = resume(token);
     // The list for TID 0 has every object that was created later, deleted ones included.
-    long[] oids =
-        client.listOids(0, firstOid, ImportMarker.OID).limit(Limits.MAX_REQUEST_OIDS).toArray();
-    ByteBuffer reply = createReply(Status.OK, Long.BYTES * oids.length);
-    Arrays.stream(oids).forEach(reply::putLong);
+    PrimitiveIterator.OfLong listed =
+        client.listOids(0, firstOid, Limits.END_CLIENT_OID).iterator();
+    long[] oids = {};
+    while (oids.length == 0 && listed.hasNext()) {
+      LongStream.Builder page = LongStream.builder();
+      for (int count = 0; count < Limits.MAX_REQUEST_OIDS && listed.hasNext(); count++) {
+        page.add(listed.nextLong());
+      }
+      oids = omitBlobParts(transaction, page.build().toArray());
+    }
+    return putLongs(createReply(Status.OK, Long.BYTES * oids.length), oids);
+  }
+
+  private static long[] omitBlobParts(ReadTransaction transaction, long[] oids) {
+    return transaction.describeObjects(oids).stream()
+        .filter(object -> !object.kind().isBlobPart())
+        .mapToLong(ObjectDescription::oid)
+        .toArray();
+  }
+
+  private ByteBuffer listCommits(
+      long afterTid, long lastTid, boolean newestFirst, @Nullable SnapshotToken token) {
+    ReadTransaction pinned = resume(token);
+    ByteBuffer reply = CommitPages.createPage(client.getHistory(), afterTid, lastTid, newestFirst);
+    checkGeneration(pinned, client.getCacheGeneration());
+    return reply;
+  }
+
+  private static void checkGeneration(@Nullable ReadTransaction pinned, long generation) {
+    if (pinned != null && pinned.getCacheGeneration() != generation) {
+      throw WorkerSnapshot.createEndedHistoryError(pinned.getSnapshotTid());
+    }
+  }
+
+  /** A blob is immutable, so any snapshot of the same history may supply it. */
+  private ByteBuffer loadBlob(long oid, @Nullable SnapshotToken token, long floorTid)
+      throws InterruptedException {
+    awaitTid(floorTid);
+    ReadTransaction pinned = token == null ? null : snapshot.resume(token);
+    try (ReadTransaction current = client.beginRead()) {
+      checkGeneration(pinned, current.getCacheGeneration());
+      ReadTransaction source =
+          pinned != null && pinned.loadVersion(oid).exists() ? pinned : current;
+      ObjectVersion blob = source.loadVersion(oid);
+      byte[] path =
+          blob.exists()
+              ? blobs.awaitFile(source, blob, MAX_WAIT).map(this::encodePath).orElse(new byte[0])
+              : new byte[0];
+      return createReply(Status.OK, 1 + path.length).put((byte) (blob.exists() ? 1 : 0)).put(path);
+    }
+  }
+
+  private byte[] encodePath(Path path) {
+    return path.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static ByteBuffer loadReferences(long oid, ReadTransaction transaction) {
+    ObjectVersion version = transaction.loadVersion(oid);
+    ByteBuffer reply = createReply(Status.OK, 1 + Long.BYTES * version.referencedOids().length);
+    return putLongs(
+        reply.put((byte) (version.referencesComplete() ? 1 : 0)), version.referencedOids());
+  }
+
+  private static ByteBuffer putLongs(ByteBuffer reply, long[] values) {
+    Arrays.stream(values).forEach(reply::putLong);
     return reply;
   }
 
@@ -232,9 +358,7 @@ final class WorkerSession implements AutoCloseable {
     awaitTid(floorTid);
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     try (ReadTransaction transaction = beginAtOrBefore(tid)) {
-      if (pinned != null && pinned.getCacheGeneration() != transaction.getCacheGeneration()) {
-        throw WorkerSnapshot.createEndedHistoryError(pinned.getSnapshotTid());
-      }
+      checkGeneration(pinned, transaction.getCacheGeneration());
       return load(oid, transaction);
     }
   }
@@ -243,9 +367,7 @@ final class WorkerSession implements AutoCloseable {
     awaitTid(floorTid);
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     Optional<CommitDetails> details = client.findCommit(tid);
-    if (pinned != null && pinned.getCacheGeneration() != client.getCacheGeneration()) {
-      throw WorkerSnapshot.createEndedHistoryError(pinned.getSnapshotTid());
-    }
+    checkGeneration(pinned, client.getCacheGeneration());
     byte[] label = details.map(CommitDetails::label).orElse("").getBytes(StandardCharsets.UTF_8);
     byte[] metadata = details.map(CommitDetails::metadata).orElse(new byte[0]);
     ByteBuffer reply = createReply(Status.OK, Integer.BYTES + label.length + metadata.length);
@@ -253,10 +375,11 @@ final class WorkerSession implements AutoCloseable {
   }
 
   private static ByteBuffer load(long oid, ReadTransaction transaction) {
-    ObjectVersion version =
-        isValidOid(oid)
-            ? transaction.loadVersion(oid)
-            : new ObjectVersion(oid, 0, ObjectVersion.OPEN, null, new long[0], true);
+    ObjectVersion version = isValidOid(oid) ? transaction.loadVersion(oid) : null;
+    // The parts of blobs appear as objects that have never existed.
+    if (version == null || version.kind().isBlobPart()) {
+      version = new ObjectVersion(oid, 0, ObjectVersion.OPEN, null, new long[0], true);
+    }
     byte[] data = version.data();
     ByteBuffer reply =
         createReply(Status.OK, 2 * Long.BYTES + 1 + (data == null ? 0 : data.length));

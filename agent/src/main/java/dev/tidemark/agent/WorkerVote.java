@@ -18,11 +18,14 @@ final class WorkerVote implements AutoCloseable {
   private final TidemarkClient client;
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
+  private final WorkerBlobs blobs;
   private @Nullable Transaction voted;
   private @Nullable Reservation reservation;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
-  WorkerVote(TidemarkClient client, WorkerSnapshot snapshot, IssuedOids issuedOids) {
+  WorkerVote(
+      TidemarkClient client, WorkerSnapshot snapshot, IssuedOids issuedOids, WorkerBlobs blobs) {
+    this.blobs = blobs;
     this.client = client;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
@@ -39,8 +42,9 @@ final class WorkerVote implements AutoCloseable {
       if (token != null) {
         snapshot.checkContinuation(token, transaction);
       }
-      request.addTo(transaction, client);
+      // A new blob must not get an OID that the worker has chosen.
       issuedOids.claimOids(request.streamCreatedOids());
+      request.addTo(transaction, client, blobs);
       transaction.observeCommitIds(id -> commitId = id).vote();
       voted = transaction;
       return commitId;
@@ -87,7 +91,7 @@ final class WorkerVote implements AutoCloseable {
     return voted != null;
   }
 
-  /** Aborts an unfinished vote, and releases a reservation. */
+  /** Aborts an unfinished vote, releases a reservation, and discards unused uploads. */
   @Override
   public void close() {
     abortVote();
@@ -95,6 +99,7 @@ final class WorkerVote implements AutoCloseable {
       reservation.close();
       reservation = null;
     }
+    blobs.closeUploads();
   }
 
   private void abortVote() {

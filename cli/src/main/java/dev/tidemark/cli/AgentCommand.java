@@ -1,8 +1,11 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.agent.Agent;
+import dev.tidemark.agent.BlobCache;
+import dev.tidemark.agent.WorkerAccess;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -10,9 +13,15 @@ import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.QueuedOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.nio.file.attribute.GroupPrincipal;
+import java.nio.file.attribute.UserPrincipalNotFoundException;
+import java.time.InstantSource;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,8 +59,29 @@ final class AgentCommand implements Callable<Integer> {
       description = "The capacity of the cache. Default: 4GiB.")
   private long cacheSizeBytes;
 
+  @Option(
+      names = "--socket-group",
+      paramLabel = "GROUP",
+      description = "The group whose members may use the socket. Default: only this user may.")
+  private @Nullable String groupName;
+
+  @Option(
+      names = "--blob-directory",
+      paramLabel = "DIRECTORY",
+      description = "Where workers find the files of blobs. Default: the cache directory + .blobs.")
+  private @Nullable Path blobDirectory;
+
+  @Option(
+      names = "--blob-cache-size",
+      paramLabel = "SIZE",
+      defaultValue = "4GiB",
+      converter = Commands.SizeConverter.class,
+      description = "The capacity of the blob directory. Default: 4GiB.")
+  private long blobCacheSizeBytes;
+
   @Override
   public Integer call() throws IOException {
+    WorkerAccess access = new WorkerAccess(groupName == null ? null : findGroup(groupName));
     var _ = QueuedOutput.wrapStandardError();
     CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
     try (TidemarkClient client =
@@ -60,7 +90,7 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheDirectory(cacheDirectory)
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
-        Agent agent = new Agent(client, socket)) {
+        Agent agent = new Agent(client, socket, access, openBlobCache(access))) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
@@ -68,6 +98,25 @@ final class AgentCommand implements Callable<Integer> {
       clientClosed.complete(true);
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private static GroupPrincipal findGroup(String name) throws IOException {
+    try {
+      return FileSystems.getDefault()
+          .getUserPrincipalLookupService()
+          .lookupPrincipalByGroupName(name);
+    } catch (UserPrincipalNotFoundException _) {
+      throw new CommandException(ExitCode.USAGE, "--socket-group: there is no group " + name);
+    }
+  }
+
+  private BlobCache openBlobCache(WorkerAccess access) throws IOException {
+    Path defaultDirectory = Path.of(cacheDirectory.toAbsolutePath().normalize() + ".blobs");
+    return new BlobCache(
+        Objects.requireNonNullElse(blobDirectory, defaultDirectory),
+        blobCacheSizeBytes,
+        access,
+        InstantSource.system());
   }
 
   /** Ends {@code serve}, and delays the exit until the client has checkpointed its cache. */

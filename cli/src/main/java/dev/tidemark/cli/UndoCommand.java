@@ -103,7 +103,7 @@ final class UndoCommand implements Callable<Integer> {
     long maxTid = until == null ? client.getLastTid() : history.findTidAt(until.toInstant());
     Stream<CommitSummary> commits =
         since == null
-            ? history.listLatestCommits(filter).filter(commit -> commit.getTid() <= maxTid)
+            ? history.listLatestCommits(maxTid, filter)
             : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
     return commits.mapToLong(CommitSummary::getTid);
   }

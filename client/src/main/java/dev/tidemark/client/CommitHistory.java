@@ -27,6 +27,9 @@ public interface CommitHistory {
    */
   Stream<CommitSummary> listLatestCommits(CommitFilter filter);
 
+  /** Like {@link #listLatestCommits(CommitFilter)}, for the commits up to {@code maxTid}. */
+  Stream<CommitSummary> listLatestCommits(long maxTid, CommitFilter filter);
+
   /**
    * Returns the versions and deletions of an object, newest first, as far as they are retained.
    * Each takes two round trips.

@@ -141,6 +141,9 @@ public interface TidemarkClient extends AutoCloseable {
    */
   GarbageReport collectGarbage(GarbageOptions options, Consumer<GarbageReport> progress);
 
+  /** Has a server sum its index, in a time that follows the number of objects. */
+  DatabaseSize measureSize();
+
   /** Returns the watermark: the TID up to which this client has applied every invalidation. */
   long getLastTid();
 

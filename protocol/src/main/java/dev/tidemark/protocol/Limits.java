@@ -30,6 +30,12 @@ public final class Limits {
   /** Clients get OIDs below this one. The rest are left for the nodes of commits in flight. */
   public static final long END_CLIENT_OID = MAX_OID + 1 - (1L << 30);
 
+  /**
+   * Needs no allocation, and is outside scans, exports and garbage collection. The ZODB storage
+   * keeps its own state there.
+   */
+  public static final long CLIENT_STATE_OID = MAX_OID - 1;
+
   /** No claim skips beyond this OID, so that a quarter of all OIDs is left for later creates. */
   public static final long MAX_CLAIMED_OID = MAX_OID - (1L << 38);
 

@@ -270,6 +270,12 @@ public sealed interface Message {
   /** Answers {@link FindTid}, with {@code minimumTid} itself if the server no longer knows. */
   record FoundTid(long tid) implements Message {}
 
+  /** Asks for the size of the server's current objects. */
+  record MeasureSize() implements Message {}
+
+  /** Answers {@link MeasureSize}. */
+  record MeasuredSize(long objectCount, long sizeBytes) implements Message {}
+
   /** Asks for the epoch that contains {@code tid}, which is at most the client's watermark. */
   record FindEpoch(long tid) implements Message {}
 

@@ -5,6 +5,7 @@ import dev.tidemark.client.Change;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.CommitHistory;
+import dev.tidemark.client.DatabaseSize;
 import dev.tidemark.client.InvalidationListener;
 import dev.tidemark.client.Isolation;
 import dev.tidemark.client.Priority;
@@ -23,6 +24,7 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.OidList;
 import java.time.Duration;
@@ -173,6 +175,12 @@ public final class BlockingClient implements TidemarkClient {
       throw new TidemarkException("Interrupted before the claim took effect; repeat it", e);
     }
     return claim.previousNextOid();
+  }
+
+  @Override
+  public DatabaseSize measureSize() {
+    Message.MeasuredSize size = Futures.await(core.measureSize());
+    return new DatabaseSize(size.objectCount(), size.sizeBytes());
   }
 
   @Override

@@ -68,9 +68,14 @@ final class BlockingHistory implements CommitHistory {
 
   @Override
   public Stream<CommitSummary> listLatestCommits(CommitFilter filter) {
-    SnapshotPoint latest = Futures.await(core.chooseLatestSnapshot());
-    return new CommitReader(core, latest.generation())
-        .streamBackward(latest.tid(), filter)
+    return listLatestCommits(Futures.await(core.chooseLatestSnapshot()).tid(), filter);
+  }
+
+  @Override
+  public Stream<CommitSummary> listLatestCommits(long maxTid, CommitFilter filter) {
+    SnapshotPoint point = Futures.await(core.chooseSnapshotAtLeast(maxTid));
+    return new CommitReader(core, point.generation())
+        .streamBackward(maxTid, filter)
         .map(BlockingHistory::summarizeCommit);
   }
 

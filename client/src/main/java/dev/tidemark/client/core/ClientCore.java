@@ -185,6 +185,10 @@ public final class ClientCore {
     return call(new TrimHistory(horizonTid), Done.class).thenApply(Done::requiredTid);
   }
 
+  public CompletableFuture<Message.MeasuredSize> measureSize() {
+    return call(new Message.MeasureSize(), Message.MeasuredSize.class);
+  }
+
   /** Lists the first OIDs in {@code [firstOid, endOid)} that may exist at {@code point}. */
   public CompletableFuture<OidList> listOids(SnapshotPoint point, long firstOid, long endOid) {
     ListOids request = new ListOids(point.tid(), firstOid, endOid);

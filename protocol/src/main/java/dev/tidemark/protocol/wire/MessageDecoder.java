@@ -105,6 +105,8 @@ final class MessageDecoder {
       case IDENTIFY -> new Identify();
       case IDENTITY -> decodeIdentity(in);
       case SELECT_DATABASE -> new SelectDatabase(in.getUuid());
+      case MEASURE_SIZE -> new Message.MeasureSize();
+      case MEASURED_SIZE -> new Message.MeasuredSize(in.getLong(), in.getLong());
       case FIND_EPOCH -> new FindEpoch(in.getLong());
       case FOUND_EPOCH -> new FoundEpoch(in.getNullableUuid());
       case FIND_TID -> new FindTid(in.getLong());

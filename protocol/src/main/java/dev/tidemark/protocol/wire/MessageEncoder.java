@@ -107,6 +107,9 @@ final class MessageEncoder {
         TaggedFields.putLong(out, Tag.SENDER_INDEX, m.senderIndex(), Identity.NO_INDEX);
       }
       case SelectDatabase m -> out.putEnum(MessageType.SELECT_DATABASE).putUuid(m.databaseId());
+      case Message.MeasureSize _ -> out.putEnum(MessageType.MEASURE_SIZE);
+      case Message.MeasuredSize m ->
+          out.putEnum(MessageType.MEASURED_SIZE).putLong(m.objectCount()).putLong(m.sizeBytes());
       case FindEpoch m -> out.putEnum(MessageType.FIND_EPOCH).putLong(m.tid());
       case FoundEpoch m -> out.putEnum(MessageType.FOUND_EPOCH).putNullableUuid(m.epochId());
       case FindTid m -> out.putEnum(MessageType.FIND_TID).putLong(m.minimumTid());

@@ -153,6 +153,8 @@ public final class SampleMessages {
         new AllocateOids(1, 2, 3),
         new OidBlock(1, 2, 3),
         new SelectDatabase(new UUID(1, 2)),
+        new Message.MeasureSize(),
+        new Message.MeasuredSize(1, 2),
         new FindEpoch(1),
         new FoundEpoch(new UUID(1, 2)),
         new FoundEpoch(null),

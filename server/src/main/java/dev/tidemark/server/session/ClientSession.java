@@ -129,6 +129,12 @@ final class ClientSession extends Session {
               (long) Long.BYTES * request.oids().length,
               reads.objects(),
               () -> ObjectDescriber.describeObjects(request, sentTid, context));
+      case Message.MeasureSize _ ->
+          requests.addRead(
+              requestId,
+              0,
+              reads.objects(),
+              () -> SizeCounter.measureSize(context.environment().store()));
       case Audit audit -> startAudit(requestId, audit, sentTid);
       case ReadChanges(long afterTid) -> changeRequests.readChanges(requestId, afterTid);
       case FindTid(long minimumTid) -> changeRequests.findTid(requestId, minimumTid);

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.OidGaps;
@@ -142,7 +143,7 @@ public final class ReplicatedState {
 
   public boolean isOidIssued(long oid) {
     if (oid >= nextOid) {
-      return false;
+      return oid == Limits.CLIENT_STATE_OID;
     }
     for (Ancestor ancestor : identity.ancestors()) {
       if (ancestor.skippedOids().containsOid(oid)) {

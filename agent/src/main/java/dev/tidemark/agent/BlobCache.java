@@ -1,0 +1,182 @@
+package dev.tidemark.agent;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps blobs as read-only files, which workers open by path. A file gets its name only when it is
+ * complete and synced. The least recently requested ones are deleted first. Thread-safe.
+ */
+public final class BlobCache {
+  /** A worker may open a path long after its request, so these stay even above the capacity. */
+  private static final Duration MIN_RETENTION = Duration.ofMinutes(10);
+
+  /** An older temporary file belongs to a process that has died. */
+  private static final Duration MAX_TEMPORARY_AGE = Duration.ofDays(7);
+
+  /** What a file counts at least, which bounds their number. */
+  private static final long MIN_CHARGE_BYTES = 64 << 10;
+
+  private static final String SUFFIX = ".blob";
+
+  private record Entry(long chargeBytes, Instant requestTime) {}
+
+  private final Path directory;
+  private final Path partialDirectory;
+  private final long capacityBytes;
+  private final WorkerAccess access;
+  private final InstantSource clock;
+
+  // Guarded by this object's monitor. The entries are in the order of their last requests.
+  private final Map<Path, Entry> entries = new LinkedHashMap<>();
+  private final Map<Path, CompletableFuture<Path>> downloads = new HashMap<>();
+  private long chargedBytes;
+
+  /** Creates {@code directory}, or takes over its files. */
+  public BlobCache(Path directory, long capacityBytes, WorkerAccess access, InstantSource clock)
+      throws IOException {
+    this.directory = directory.toAbsolutePath().normalize();
+    this.partialDirectory = this.directory.resolve("partial");
+    this.capacityBytes = capacityBytes;
+    this.access = access;
+    this.clock = clock;
+    createDirectories();
+    for (Path temporaryDirectory : List.of(partialDirectory, getTemporaryDirectory())) {
+      deleteAbandonedFiles(temporaryDirectory);
+    }
+    for (Path file : listFiles(this.directory)) {
+      if (file.toString().endsWith(SUFFIX)) {
+        recordRequest(file, Files.size(file));
+      }
+    }
+  }
+
+  /** Returns where workers keep the files of uncommitted blobs. */
+  Path getTemporaryDirectory() {
+    return directory.resolve("tmp");
+  }
+
+  /**
+   * Returns the file {@code name}, and downloads it from {@code content} if it is missing. Requests
+   * for one name share a download. {@code content} is called before this returns, or never.
+   */
+  CompletableFuture<Path> requestFile(String name, long sizeBytes, Supplier<InputStream> content)
+      throws IOException {
+    Path file = directory.resolve(name + SUFFIX);
+    CompletableFuture<Path> download = new CompletableFuture<>();
+    synchronized (this) {
+      recordRequest(file, sizeBytes);
+      if (Files.exists(file)) {
+        return CompletableFuture.completedFuture(file);
+      }
+      CompletableFuture<Path> running = downloads.putIfAbsent(file, download);
+      if (running != null) {
+        return running;
+      }
+    }
+    try {
+      InputStream input = content.get();
+      Thread.ofVirtual().start(() -> runDownload(file, sizeBytes, input, download));
+    } catch (RuntimeException e) {
+      endDownload(file);
+      download.completeExceptionally(e);
+    }
+    return download;
+  }
+
+  private void runDownload(
+      Path file, long sizeBytes, InputStream input, CompletableFuture<Path> download) {
+    try {
+      try (input) {
+        writeFile(file, input);
+        recordRequest(file, sizeBytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot write the blob file " + file + ": " + e, e);
+      } finally {
+        endDownload(file);
+      }
+      download.complete(file);
+    } catch (Throwable e) {
+      download.completeExceptionally(e);
+    }
+  }
+
+  private synchronized void endDownload(Path file) {
+    downloads.remove(file);
+  }
+
+  private void writeFile(Path file, InputStream input) throws IOException {
+    if (!Files.isDirectory(partialDirectory)) {
+      createDirectories(); // The cache may be deleted at any time.
+    }
+    Path partialFile = Files.createTempFile(partialDirectory, null, null);
+    try {
+      try (FileChannel output = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+        input.transferTo(Channels.newOutputStream(output));
+        output.force(false);
+      }
+      access.setPermissions(partialFile, "r--", "r--");
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private synchronized void recordRequest(Path file, long sizeBytes) throws IOException {
+    Instant now = clock.instant();
+    Entry entry = new Entry(Math.max(MIN_CHARGE_BYTES, sizeBytes), now);
+    Entry previous = entries.remove(file);
+    entries.put(file, entry);
+    chargedBytes += entry.chargeBytes() - (previous == null ? 0 : previous.chargeBytes());
+    Iterator<Map.Entry<Path, Entry>> oldestFirst = entries.entrySet().iterator();
+    while (chargedBytes > capacityBytes) {
+      Map.Entry<Path, Entry> oldest = oldestFirst.next();
+      if (oldest.getValue().requestTime().plus(MIN_RETENTION).isAfter(now)) {
+        return;
+      }
+      Files.deleteIfExists(oldest.getKey());
+      chargedBytes -= oldest.getValue().chargeBytes();
+      oldestFirst.remove();
+    }
+  }
+
+  private void createDirectories() throws IOException {
+    access.setPermissions(Files.createDirectories(directory), "rwx", "r-x");
+    access.setPermissions(Files.createDirectories(getTemporaryDirectory()), "rwx", "rwx");
+    access.setPermissions(Files.createDirectories(partialDirectory), "rwx", "---");
+  }
+
+  private void deleteAbandonedFiles(Path temporaryDirectory) throws IOException {
+    long minModifiedMillis = clock.instant().minus(MAX_TEMPORARY_AGE).toEpochMilli();
+    for (Path file : listFiles(temporaryDirectory)) {
+      // A worker may delete its file meanwhile, which these calls tolerate.
+      if (file.toFile().isFile() && file.toFile().lastModified() < minModifiedMillis) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.toList();
+    }
+  }
+}

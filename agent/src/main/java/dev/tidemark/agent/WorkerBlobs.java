@@ -1,0 +1,89 @@
+package dev.tidemark.agent;
+
+import dev.tidemark.client.BlobUpload;
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One connection's uploads for its next commit, and its downloads. Its thread owns it. */
+final class WorkerBlobs {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final TidemarkClient client;
+  private final BlobCache cache;
+  private final List<BlobUpload> uploads = new ArrayList<>();
+
+  WorkerBlobs(TidemarkClient client, BlobCache cache) {
+    this.client = client;
+    this.cache = cache;
+  }
+
+  Path getTemporaryDirectory() {
+    return cache.getTemporaryDirectory();
+  }
+
+  /**
+   * Uploads the next {@code sizeBytes} of {@code channel}, and returns the upload's index. It reads
+   * all of them even if the upload fails.
+   */
+  int receiveUpload(WorkerChannel channel, long sizeBytes) throws IOException {
+    if (sizeBytes < 0) {
+      throw new ProtocolException("The length of a blob is " + sizeBytes);
+    }
+    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, sizeBytes)];
+    long remainingBytes = sizeBytes;
+    try {
+      BlobUpload upload = client.startBlobUpload();
+      uploads.add(upload);
+      while (remainingBytes > 0) {
+        int length = (int) Math.min(buffer.length, remainingBytes);
+        channel.in.readFully(buffer, 0, length);
+        remainingBytes -= length;
+        upload.getOutputStream().write(buffer, 0, length);
+      }
+      upload.getOutputStream().close();
+    } catch (TidemarkException | IllegalArgumentException | IllegalStateException e) {
+      channel.in.skipNBytes(remainingBytes);
+      throw e;
+    }
+    return uploads.size() - 1;
+  }
+
+  BlobUpload getUpload(int index) {
+    if (index >= uploads.size()) {
+      throw new IllegalArgumentException(
+          "A write names upload %s, but the connection has %s".formatted(index, uploads.size()));
+    }
+    return uploads.get(index);
+  }
+
+  /** Discards the uploads that no commit has used. */
+  void closeUploads() {
+    uploads.forEach(BlobUpload::close);
+    uploads.clear();
+  }
+
+  /** Returns the file of an existing blob, or empty if it is not complete after {@code timeout}. */
+  Optional<Path> awaitFile(ReadTransaction transaction, ObjectVersion blob, Duration timeout)
+      throws InterruptedException {
+    // A rolled-back server issues an OID again, but never a TID.
+    String name = "%s-%s-%s".formatted(transaction.getClusterId(), blob.oid(), blob.startTid());
+    try {
+      return BackgroundResults.awaitResult(
+          cache.requestFile(
+              name, transaction.getBlobSize(blob.oid()), () -> transaction.openBlob(blob.oid())),
+          timeout);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot delete a file of the blob cache: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tidemark.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlobCacheTest {
+  private static final byte[] CONTENT = new byte[1 << 20];
+
+  @TempDir Path directory;
+  private volatile Instant now = Instant.EPOCH;
+
+  @Test
+  void evictsTheLeastRecentlyRequestedButNoRecentFile() throws IOException {
+    BlobCache cache = openCache();
+    Path first = requestFile(cache, "first");
+    Path second = requestFile(cache, "second");
+    Path third = requestFile(cache, "third");
+    assertThat(first).hasBinaryContent(CONTENT);
+
+    now = now.plus(Duration.ofHours(1));
+    requestFile(cache, "first");
+    assertThat(first).exists();
+    assertThat(second).doesNotExist();
+    assertThat(third).exists();
+  }
+
+  @Test
+  void countsTheFilesOfAnEarlierAgent() throws IOException {
+    Path first = requestFile(openCache(), "first");
+    BlobCache cache = openCache();
+    now = now.plus(Duration.ofHours(1));
+    requestFile(cache, "second");
+    assertThat(first).exists();
+    requestFile(cache, "third");
+    assertThat(first).doesNotExist();
+  }
+
+  @Test
+  void interruptedDownloadLeavesNoFile() throws IOException {
+    BlobCache cache = openCache();
+    InputStream closed = InputStream.nullInputStream();
+    closed.close();
+    InputStream truncated = new SequenceInputStream(new ByteArrayInputStream(new byte[9]), closed);
+    assertThatThrownBy(cache.requestFile("first", CONTENT.length, () -> truncated)::join)
+        .hasMessageContaining("first.blob");
+    assertThat(directory.resolve("partial")).isEmptyDirectory();
+    assertThat(requestFile(cache, "first")).hasBinaryContent(CONTENT);
+  }
+
+  private BlobCache openCache() throws IOException {
+    return new BlobCache(directory, 2L * CONTENT.length, new WorkerAccess(null), () -> now);
+  }
+
+  private static Path requestFile(BlobCache cache, String name) throws IOException {
+    return cache.requestFile(name, CONTENT.length, () -> new ByteArrayInputStream(CONTENT)).join();
+  }
+}

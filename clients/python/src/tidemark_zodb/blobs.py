@@ -1,0 +1,36 @@
+"""The files of blobs: those of the agent's cache, and those that wait for their commit."""
+
+import os
+import tempfile
+from operator import methodcaller
+
+from ZODB.blob import rename_or_copy_blob
+from ZODB.POSException import POSKeyError
+
+from tidemark_zodb.pool import ConnectionPool
+from tidemark_zodb.revisions import Revision
+
+
+def load_blob_path(
+    pool: ConnectionPool, snapshot: bytes, oid: bytes, revision: Revision | None
+) -> str:
+    """Return the blob file of ``revision`` of ``oid``, once the agent has all of it."""
+    if revision is not None and revision.blob_oid is not None:
+        request = methodcaller("load_blob", revision.blob_oid, snapshot)
+        while (path := pool.call(request)) == "":
+            pass  # The agent has waited, and is still downloading.
+        if path is not None:
+            return str(path)
+    raise POSKeyError(oid)
+
+
+def consume_file(path: str, temporary_directory: str) -> str:
+    """Move ``path`` to a new name, which it returns. A repeated vote may have to read it again."""
+    descriptor, new_path = tempfile.mkstemp(".upload", dir=temporary_directory)
+    os.close(descriptor)
+    try:
+        rename_or_copy_blob(path, new_path, chmod=False)
+    except BaseException:
+        os.remove(new_path)
+        raise
+    return new_path

@@ -1,0 +1,103 @@
+"""``pack``: gives up the history before a time, and collects what was unreachable then."""
+
+import contextlib
+import logging
+from collections.abc import Callable, Iterator
+from operator import methodcaller
+
+from ZODB.POSException import ConflictError, StorageError
+from ZODB.utils import oid_repr
+
+from tidemark_zodb.agent import MAX_OID, Write
+from tidemark_zodb.batches import split_batches
+from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
+from tidemark_zodb.conflicts import WriteBuilder
+from tidemark_zodb.metadata import REFERENCES_LABEL, CommitDetails
+from tidemark_zodb.pool import ConnectionPool, Endpoint
+from tidemark_zodb.records import PARSE_ERRORS, encode_record
+from tidemark_zodb.revisions import to_revision
+from tidemark_zodb.scans import PinnedSnapshot
+from tidemark_zodb.serials import to_serial
+from tidemark_zodb.state import DatabaseState
+
+_MAX_VERIFICATIONS = 10
+
+ReferenceFinder = Callable[[bytes], list[bytes]]
+
+_logger = logging.getLogger(__name__)
+
+
+def pack_database(
+    endpoint: Endpoint, pack_seconds: float, find_references: ReferenceFinder, gc: bool | None
+) -> None:
+    """``gc`` None collects unless the database was ever opened beside others."""
+    with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
+        state = snapshot.revisions.load_state()
+        pack_tid = min(int(pack_seconds * 1_000_000), snapshot.tid)
+        if pack_tid <= 0 or next(snapshot.scan_oids(), None) is None:
+            return
+    if gc is None and (state.is_mounted or endpoint.is_mounted):
+        _logger.warning(
+            "The pack collects no garbage: the database was opened beside others, whose references"
+            " to it are invisible. Set pack-gc to true if they have none, and otherwise to false"
+        )
+        gc = False
+    with contextlib.closing(ConnectionPool(endpoint)) as pool:
+        if gc is not False and not state.has_verified_references:
+            _verify_references(pool, find_references, state.copied_serial)
+        # From here on, no undo or iterator begins below the pack's time.
+        serial = to_serial(pack_tid)
+        commit_state(pool, lambda state: state._replace(pack_serial=max(state.pack_serial, serial)))
+        while gc is not False and not pool.call(methodcaller("collect_garbage", pack_tid)):
+            pass  # The agent has waited, and is still packing.
+
+
+def _verify_references(
+    pool: ConnectionPool, find_references: ReferenceFinder, copied_serial: bytes
+) -> None:
+    """Correct the reference lists, which an import or an older release may have got wrong."""
+    for remaining_count in reversed(range(_MAX_VERIFICATIONS)):
+        try:
+            with contextlib.closing(PinnedSnapshot(pool.endpoint)) as snapshot:
+                _commit_corrections(pool, _iterate_corrections(snapshot, find_references))
+            break
+        except ConflictError:
+            if remaining_count == 0:
+                raise
+
+    def record_verification(state: DatabaseState) -> DatabaseState:
+        if state.copied_serial != copied_serial:
+            raise StorageError("Transactions were copied during the pack; pack after the copy")
+        return state._replace(has_verified_references=True)
+
+    commit_state(pool, record_verification)
+
+
+def _iterate_corrections(
+    snapshot: PinnedSnapshot, find_references: ReferenceFinder
+) -> Iterator[tuple[bytes, Write]]:
+    for oid, version in snapshot.load_versions(snapshot.scan_oids()):
+        if (revision := to_revision(version)) is None:
+            continue
+        try:
+            references = set(find_references(revision.record))
+        except PARSE_ERRORS as error:
+            raise StorageError(
+                f"The references of object {oid_repr(oid)} are unknown ({error!r}), so nothing was"
+                " collected; pack through the storage wrapper that wrote it"
+            ) from error
+        references = {target for target in references if target <= MAX_OID}
+        references.update(filter(None, [revision.blob_oid]))
+        stored_references = snapshot.pool.call(methodcaller("load_references", oid, snapshot.token))
+        if stored_references is None or references != set(stored_references):
+            stored_bytes = encode_record(revision.record, revision.serial, revision.blob_oid)
+            yield oid, Write(revision.start_tid, stored_bytes, sorted(references))
+
+
+def _commit_corrections(pool: ConnectionPool, corrections: Iterator[tuple[bytes, Write]]) -> None:
+    for batch in split_batches(corrections, lambda item: len(item[1].stored_bytes or b"")):
+        commit = PendingCommit(pool)
+        commit.allows_dangling_references = True
+        commit.update_state = None
+        commit.writes.update(batch)
+        commit_stores(commit, WriteBuilder(pool), CommitDetails(REFERENCES_LABEL))

@@ -1,0 +1,215 @@
+"""Commits transactions that another storage has saved, under their own serials."""
+
+import contextlib
+import itertools
+from collections.abc import Iterator
+from typing import Any
+
+from ZODB.blob import is_blob_record
+from ZODB.Connection import TransactionMetaData
+from ZODB.interfaces import IStorageIteration
+from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
+from ZODB.utils import oid_repr, p64, readable_tid_repr, u64, z64
+
+from tidemark_zodb.agent import Write
+from tidemark_zodb.batches import split_batches
+from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
+from tidemark_zodb.conflicts import Store, WriteBuilder
+from tidemark_zodb.metadata import CommitDetails, encode_copied_details
+from tidemark_zodb.pool import ConnectionPool, Endpoint
+from tidemark_zodb.records import RecordTransform
+from tidemark_zodb.revisions import RevisionReader
+from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
+from tidemark_zodb.serials import MAX_TID
+from tidemark_zodb.state import (
+    IMPORT_LABEL,
+    MARKER_OID,
+    STATE_OID,
+    DatabaseState,
+    decode_state,
+    encode_state,
+)
+
+# Blobs take OIDs too. The source may create this many objects before it reaches them.
+_BLOB_OID_DISTANCE = 2**28
+
+_MAX_UNSPLIT_BYTES = 128 << 20
+_MAX_UNSPLIT_OBJECTS = 500_000
+
+# The marker of a split transaction: this prefix, its serial, and the state before it.
+_MARKER_PREFIX = b"transaction "
+
+
+def load_copy_state(revisions: RevisionReader) -> tuple[DatabaseState, bytes | None]:
+    """Return the state, and the serial of a split transaction that is partly saved."""
+    marker, start_tid, _ = revisions.load_version(MARKER_OID, MAX_TID)
+    if marker is None or not marker.startswith(_MARKER_PREFIX):
+        return revisions.load_state(), None
+    fields = marker[len(_MARKER_PREFIX) :]
+    return decode_state(fields[8:], start_tid), fields[:8]
+
+
+def has_objects(endpoint: Endpoint) -> bool:
+    """Return whether the database has ever had a record."""
+    with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
+        return next(snapshot.scan_oids(), None) is not None
+
+
+def reserve_blob_oids(pool: ConnectionPool) -> bytes:
+    """Skip the OIDs that a source may still issue, and return the next one."""
+    next_oid = pool.call(lambda connection: connection.get_oid_limit()) + _BLOB_OID_DISTANCE
+    pool.call(lambda connection: connection.claim_oids(next_oid - 1))
+    first_blob_oid: bytes = p64(next_oid)
+    return first_blob_oid
+
+
+class CopiedCommit(PendingCommit):
+    """Overwrites the current revisions, and advances the copy's serial in the same commit.
+
+    A transaction above the limits of a commit is saved in parts, between which the import marker
+    keeps the database out of service. All but the last part are saved by the vote.
+    """
+
+    def __init__(
+        self, pool: ConnectionPool, transaction: TransactionMetaData, serial: bytes, status: str
+    ) -> None:
+        super().__init__(pool)
+        self.serial = serial
+        self._copied_details = encode_copied_details(transaction, serial, status)
+        self.allows_dangling_references = self.overwrites = True
+        self._state, unfinished_serial = load_copy_state(RevisionReader(pool))
+        self._is_resumed = unfinished_serial is not None
+        if unfinished_serial not in (None, serial):
+            raise StorageError(
+                f"The copy of transaction {readable_tid_repr(unfinished_serial)} is unfinished;"
+                " continue with that one"
+            )
+        if not self._state.is_copying and not has_objects(pool.endpoint):
+            self._state = start_copy(pool)
+        self._check_state(self._state)
+
+    def add_store(self, oid: bytes, store: Store) -> None:
+        self.stores[oid] = store._replace(read_serial=z64, imported_serial=self.serial)
+
+    def vote(self, builder: WriteBuilder, details: CommitDetails, may_merge_later: bool) -> None:
+        self._separate_blob_oids()
+        size_bytes = sum(len(store.record or b"") for store in self.stores.values())
+        details = self._copied_details
+        if size_bytes > _MAX_UNSPLIT_BYTES or len(self.stores) > _MAX_UNSPLIT_OBJECTS:
+            details = details._replace(label=IMPORT_LABEL)
+            self._commit_leading_parts(builder, details)
+        else:
+            self._find_read_tids()
+            self.update_state = self._advance_state
+        super().vote(builder, details, may_merge_later)
+
+    def _check_state(self, state: DatabaseState) -> None:
+        if not state.is_copying:
+            raise StorageTransactionError(
+                "The database has commits of its own, after which the server assigns transaction"
+                " IDs; copy into a new database"
+            )
+        if self.serial <= state.copied_serial:
+            raise StorageTransactionError(
+                f"Transaction {readable_tid_repr(self.serial)} does not follow the last copied one,"
+                f" {readable_tid_repr(state.copied_serial)}; continue the copy incrementally"
+            )
+
+    def _advance_state(self, state: DatabaseState) -> DatabaseState:
+        self._check_state(state)
+        return state._replace(copied_serial=self.serial, has_verified_references=False)
+
+    def _separate_blob_oids(self) -> None:
+        highest_oid = max(self.stores, default=z64)
+        if z64 < self._state.first_blob_oid <= highest_oid:
+            raise StorageError(
+                f"The source has reached OID {oid_repr(highest_oid)}, but the copy's blobs have"
+                f" the OIDs from {oid_repr(self._state.first_blob_oid)}; copy into a new database"
+            )
+        has_blob = any(store.blob_path for store in self.stores.values())
+        if has_blob and self._state.first_blob_oid == z64:
+            self._pool.call(lambda connection: connection.claim_oids(u64(highest_oid)))
+            first_oid = reserve_blob_oids(self._pool)
+            self._state = commit_state(
+                self._pool, lambda state: state._replace(first_blob_oid=first_oid)
+            )
+
+    def _find_read_tids(self) -> None:
+        """Spare the vote a conflict for each 4,096 objects."""
+        revisions = RevisionReader(self._pool)
+        prefetch_objects(self._pool, list(self.stores))
+        for oid, store in self.stores.items():
+            stored_bytes, start_tid, _ = revisions.load_version(oid, MAX_TID)
+            self.stores[oid] = store._replace(read_tid=start_tid)
+            if stored_bytes is None and start_tid > 0:
+                self.undone_tids.add(start_tid)  # The source has undone that deletion.
+
+    def _commit_leading_parts(self, builder: WriteBuilder, details: CommitDetails) -> None:
+        """Leave this commit with the end of the marker, and the new state."""
+        marker = _MARKER_PREFIX + self.serial + encode_state(self._state)
+        # No blob can be uploaded while the marker exists, so the part that creates it has them all.
+        blobs = {oid: store for oid, store in self.stores.items() if store.blob_path}
+        records = ((oid, store) for oid, store in self.stores.items() if oid not in blobs)
+        batches = split_batches(records, lambda item: len(item[1].record or b""))
+        parts = itertools.chain([] if self._is_resumed else [blobs], map(dict, batches))
+        for index, stores in enumerate(parts):
+            part = PendingCommit(self._pool)
+            part.allows_dangling_references = part.overwrites = True
+            part.stores = stores
+            part.writes[MARKER_OID] = Write(0, marker, [])
+            is_first = index == 0 and not self._is_resumed
+            part.update_state = self._check_and_keep_state if is_first else None
+            commit_stores(part, builder, details)
+        self.stores = {}
+        self.update_state = None
+        self.writes[MARKER_OID] = Write(0, None)
+        self.writes[STATE_OID] = Write(0, encode_state(self._advance_state(self._state)), [])
+
+    def _check_and_keep_state(self, state: DatabaseState) -> DatabaseState:
+        self._check_state(state)
+        return state
+
+
+def start_copy(pool: ConnectionPool) -> DatabaseState:
+    """Make a database without records accept copied transactions."""
+
+    def begin_copying(state: DatabaseState) -> DatabaseState:
+        if has_objects(pool.endpoint):  # A commit since the caller's check conflicts with this one.
+            return state
+        return state._replace(is_copying=True)
+
+    return commit_state(pool, begin_copying)
+
+
+def copy_transactions(
+    source: IStorageIteration, pool: ConnectionPool, transform: RecordTransform
+) -> None:
+    """Commit each transaction of the storage ``source``, with its blobs."""
+    state, unfinished_serial = load_copy_state(RevisionReader(pool))
+    if state.copied_serial == z64 and unfinished_serial is None and not has_objects(pool.endpoint):
+        # Only a new database accepts a distant OID, and the blobs' OIDs must lie above them all.
+        with _open_transactions(source) as transactions:
+            oids = (record.oid for transaction in transactions for record in transaction)
+            highest_oid = u64(max(oids, default=z64))
+        pool.call(lambda connection: connection.claim_oids(highest_oid))
+    builder = WriteBuilder(pool, transform=transform)
+    with _open_transactions(source) as transactions:
+        for transaction in transactions:
+            commit = CopiedCommit(pool, transaction, transaction.tid, transaction.status)
+            for record in transaction:
+                blob_path = None
+                if record.data and is_blob_record(transform.untransform(record.data)):
+                    with contextlib.suppress(POSKeyError):  # A pack may have removed the file.
+                        blob_path = source.loadBlob(record.oid, record.tid)
+                commit.add_store(record.oid, Store(z64, record.data, blob_path=blob_path))
+            commit_stores(commit, builder, CommitDetails())
+
+
+@contextlib.contextmanager
+def _open_transactions(source: IStorageIteration) -> Iterator[Iterator[Any]]:
+    transactions = source.iterator()
+    try:
+        yield transactions
+    finally:
+        if hasattr(transactions, "close"):  # It is optional in IStorageIteration.
+            transactions.close()

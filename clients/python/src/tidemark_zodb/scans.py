@@ -1,0 +1,56 @@
+"""Reads every object of one snapshot."""
+
+import contextlib
+import itertools
+from collections.abc import Iterable, Iterator
+from operator import methodcaller
+
+from ZODB.utils import u64
+
+from tidemark_zodb.agent import Version, get_snapshot_tid, move_snapshot
+from tidemark_zodb.errors import UnavailableError
+from tidemark_zodb.pool import ConnectionPool, Endpoint
+from tidemark_zodb.revisions import RevisionReader
+
+_PREFETCH_OBJECTS = 4096
+
+
+class PinnedSnapshot:
+    """The latest snapshot, on a connection of its own that pins it until ``close``."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.pool = ConnectionPool(endpoint)
+        self.token, _ = self.pool.call(lambda connection: connection.begin(latest=True))
+
+    @property
+    def tid(self) -> int:
+        return get_snapshot_tid(self.token)
+
+    @property
+    def revisions(self) -> RevisionReader:
+        return RevisionReader(self.pool, self.token)
+
+    def move_to(self, tid: int) -> None:
+        """Pin ``tid`` instead, from the next request on."""
+        self.token = move_snapshot(self.token, tid)
+
+    def scan_oids(self, first_oid: int = 0) -> Iterator[bytes]:
+        """Yield the OID of every object, deleted ones included, and maybe later ones, in order."""
+        while oids := self.pool.call(methodcaller("list_oids", first_oid, self.token)):
+            yield from oids
+            first_oid = u64(oids[-1]) + 1
+
+    def load_versions(self, oids: Iterable[bytes]) -> Iterator[tuple[bytes, Version]]:
+        remaining_oids = iter(oids)
+        while batch := list(itertools.islice(remaining_oids, _PREFETCH_OBJECTS)):
+            prefetch_objects(self.pool, batch)
+            for oid in batch:
+                yield oid, self.pool.call(methodcaller("load", oid, self.token))
+
+    def close(self) -> None:
+        self.pool.close()
+
+
+def prefetch_objects(pool: ConnectionPool, oids: list[bytes]) -> None:
+    with contextlib.suppress(UnavailableError):  # The load that needs an object reports it.
+        pool.call(lambda connection: connection.prefetch(oids), timeout=0)

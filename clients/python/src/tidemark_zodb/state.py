@@ -1,0 +1,51 @@
+"""What the storage records about a whole database, in an object outside ZODB's OIDs."""
+
+import struct
+from typing import Final, NamedTuple
+
+from ZODB.POSException import StorageError
+from ZODB.utils import p64, z64
+
+STATE_OID: Final = p64(2**40 - 2)
+
+# While this object exists, the servers refuse every other load and every commit that ignores it.
+MARKER_OID: Final = p64(2**40 - 1)
+
+# Only a commit with this label may store the marker.
+IMPORT_LABEL: Final = "tidemark-zodb import"
+
+_VERSION = 1
+_FORMAT = struct.Struct(">B?8sq8s8s??")
+
+
+class DatabaseState(NamedTuple):
+    # From the first copied transaction until the first ordinary commit.
+    is_copying: bool = False
+    # The serial that the last copied transaction had in its source.
+    copied_serial: bytes = z64
+    # Up to this TID, the serials of revisions differ from those of their commits.
+    copy_end_tid: int = 0
+    # The copy's blobs take OIDs from here on, so its source must stay below. Zero without a blob.
+    first_blob_oid: bytes = z64
+    # Revisions that were replaced at or before this serial are not offered.
+    pack_serial: bytes = z64
+    # Whether a pack has compared every stored reference list with its record.
+    has_verified_references: bool = False
+    # Whether it was ever opened beside other databases, whose references to it are invisible.
+    is_mounted: bool = False
+
+
+def encode_state(state: DatabaseState) -> bytes:
+    return _FORMAT.pack(_VERSION, *state)
+
+
+def decode_state(stored_bytes: bytes | None, start_tid: int) -> DatabaseState:
+    if stored_bytes is None:
+        return DatabaseState()
+    if stored_bytes[0] != _VERSION:
+        raise StorageError(
+            f"The database's state has version {stored_bytes[0]}, and this release reads"
+            f" {_VERSION}; upgrade tidemark-zodb"
+        )
+    state = DatabaseState(*_FORMAT.unpack(stored_bytes)[1:])
+    return state._replace(copy_end_tid=start_tid) if state.is_copying else state

@@ -1,0 +1,155 @@
+import grp
+import hashlib
+import os
+import random
+import shutil
+import stat
+import time
+from contextlib import closing
+
+import pytest
+import ZODB
+from BTrees.Length import Length
+from helpers import Resource, open_connection, open_database
+from ZODB.blob import Blob
+from ZODB.POSException import ConflictError, UndoError, Unsupported
+from ZODB.tests.hexstorage import HexStorage
+
+from tidemark_zodb import TidemarkStorage
+
+CONTENT = random.Random(1).randbytes(3_000_000)
+
+
+def read_blob(blob):
+    with blob.open() as file:
+        return file.read()
+
+
+def write_blob(blob, content):
+    with blob.open("w") as file:
+        file.write(content)
+
+
+def test_blob_exceeds_the_agents_heap_and_a_commit(deployment, tmp_path, monkeypatch):
+    monkeypatch.setenv("TIDEMARK_JAVA_OPTIONS", "-Xmx128m")
+    deployment.restart_agent()
+    path, expected, actual = tmp_path / "video", hashlib.sha256(), hashlib.sha256()
+    with path.open("wb") as file:
+        for _ in range(90):
+            file.write(CONTENT)
+            expected.update(CONTENT)
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["video"] = Blob()
+            root["video"].consumeFile(str(path))
+        with open(root["video"].committed(), "rb") as file:
+            while part := file.read(1 << 20):
+                actual.update(part)
+        assert actual.digest() == expected.digest()
+        assert len(database.storage) == 2
+        assert os.listdir(database.storage.temporaryDirectory()) == []
+
+
+def test_vote_that_is_lost_with_the_agent_uploads_again(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager as transaction:
+            root["blob"] = Blob(CONTENT)
+            transaction.join(Resource("zzz", on_vote=deployment.restart_agent))
+        assert read_blob(open_connection(database)[1]["blob"]) == CONTENT
+
+
+class TestSharedDatabase:
+    @pytest.fixture
+    def database(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            with database.transaction() as connection:
+                connection.root().update(blob=Blob(b"first"), count=Length())
+            yield database
+
+    def test_merge_reuses_the_upload(self, database):
+        (first, first_root), (second, second_root) = (open_connection(database) for _ in range(2))
+        second_root["count"].change(1)
+        write_blob(second_root["blob"], CONTENT)
+        with first:
+            first_root["count"].change(1)
+        size_bytes = database.getSize()
+        second.commit()
+        assert (second_root["count"](), read_blob(second_root["blob"])) == (2, CONTENT)
+        assert len(CONTENT) < database.getSize() - size_bytes < 1.5 * len(CONTENT)
+
+    def test_snapshot_keeps_its_blob_and_its_write_conflicts(self, database):
+        (first, first_root), (second, second_root) = (open_connection(database) for _ in range(2))
+        with first:
+            write_blob(first_root["blob"], CONTENT)
+        assert read_blob(second_root["blob"]) == b"first"
+        write_blob(second_root["blob"], b"lost")
+        with pytest.raises(ConflictError):
+            second.commit()
+        second.abort()
+        assert read_blob(second_root["blob"]) == CONTENT
+        assert os.listdir(database.storage.temporaryDirectory()) == []
+
+    def test_undo_does_not_overwrite_a_later_blob(self, database):
+        manager, root = open_connection(database)
+        for content in b"second", b"third":
+            with manager:
+                write_blob(root["blob"], content)
+        with pytest.raises(UndoError), manager as transaction:
+            database.undo(database.undoLog(1, 2)[0]["id"], transaction)
+        manager.abort()
+        assert read_blob(root["blob"]) == b"third"
+
+    def test_deleted_cache_is_fetched_again(self, database):
+        blob = open_connection(database)[1]["blob"]
+        path = blob.committed()
+        os.remove(path)
+        shutil.rmtree(os.path.join(os.path.dirname(path), "partial"))
+        assert (blob.committed(), read_blob(blob)) == (path, b"first")
+
+    def test_pack_frees_the_bytes_of_a_replaced_blob(self, database):
+        for content in CONTENT, b"small":
+            with database.transaction() as connection:
+                write_blob(connection.root()["blob"], content)
+        database.pack(time.time())
+        assert database.getSize() < len(CONTENT) / 10
+        assert read_blob(open_connection(database)[1]["blob"]) == b"small"
+
+
+def test_wrapper_transforms_the_record_of_a_blob(deployment):
+    with closing(ZODB.DB(HexStorage(TidemarkStorage(deployment.socket_path)))) as database:
+        with database.transaction() as connection:
+            connection.root()["blob"] = Blob(CONTENT)
+        database.pack(time.time())
+        assert read_blob(open_connection(database)[1]["blob"]) == CONTENT
+
+
+def test_wrapper_that_transforms_blobs_is_not_bypassed(deployment):
+    class EncryptingStorage(HexStorage):
+        def __init__(self, base):
+            super().__init__(base)
+            self.loadBlob = self.load_decrypted_blob
+
+        def load_decrypted_blob(self, oid, serial):
+            raise AssertionError("No blob was stored")
+
+    with closing(ZODB.DB(EncryptingStorage(TidemarkStorage(deployment.socket_path)))) as database:
+        manager, root = open_connection(database)
+        with pytest.raises(Unsupported, match="EncryptingStorage overrides loadBlob"), manager:
+            root["blob"] = Blob(b"secret")
+        manager.abort()
+
+
+def test_group_may_use_the_socket_and_the_files(create_deployment):
+    deployment = create_deployment(socket_group=grp.getgrgid(os.getgid()).gr_name)
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["blob"] = Blob(b"x")
+        paths = (
+            deployment.socket_path,
+            root["blob"].committed(),
+            database.storage.temporaryDirectory(),
+        )
+        assert [stat.S_IMODE(os.stat(path).st_mode) for path in paths] == [0o660, 0o440, 0o770]

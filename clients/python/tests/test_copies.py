@@ -1,0 +1,157 @@
+"""Moves a site with ``copyTransactionsFrom``, as zodbconvert does."""
+
+import subprocess
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+import ZODB
+from helpers import open_connection, open_database
+from persistent.mapping import PersistentMapping
+from test_blobs import CONTENT, read_blob, write_blob
+from ZODB.blob import Blob
+from ZODB.Connection import TransactionMetaData
+from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
+from ZODB.utils import load_current, p64, u64, z64
+
+from tidemark_zodb import TidemarkStorage, restoring
+from tidemark_zodb.transfer import import_file_storage
+
+
+def copy_incrementally(source, destination):
+    start = p64(u64(destination.lastTransaction()) + 1)
+    destination.copyTransactionsFrom(
+        SimpleNamespace(iterator=lambda: source.iterator(start), loadBlob=source.loadBlob)
+    )
+
+
+def add_page(database, name):
+    with database.transaction(f"add {name}") as connection:
+        connection.root()[name] = PersistentMapping(file=Blob(name.encode() + CONTENT))
+
+
+def list_pages(database):
+    with database.transaction() as connection:
+        return {
+            name: (page._p_oid, page._p_mtime, read_blob(page["file"]))
+            for name, page in connection.root().items()
+        }
+
+
+@pytest.fixture
+def source(tmp_path):
+    with closing(ZODB.DB(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))) as database:
+        add_page(database, "home")
+        yield database
+
+
+@pytest.mark.parametrize("imports_first", [False, True])
+def test_site_moves_over_and_back(deployment, source, tmp_path, imports_first):
+    storage = TidemarkStorage(deployment.socket_path)
+    if imports_first:
+        import_file_storage(source.storage.getName(), storage, bytes, str(tmp_path / "blobs"))
+    else:
+        storage.copyTransactionsFrom(source.storage)
+    for name in "news", "sport":
+        assert storage.lastTransaction() == source.lastTransaction()
+        add_page(source, name)
+        deployment.restart_agent()
+        copy_incrementally(source.storage, storage)
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)
+        assert database.undoLog(0, 1)[0]["description"] == "add sport"
+        with closing(database.open(at=source.history(z64, 2)[1]["tid"])) as past:
+            assert sorted(past.root()) == ["home", "news"]
+        add_page(database, "weather")
+        with database.transaction() as connection:
+            write_blob(connection.root()["home"]["file"], b"changed")
+        with pytest.raises(StorageTransactionError, match="commits of its own"):
+            storage.tpc_begin(TransactionMetaData(), p64(u64(storage.lastTransaction()) + 1))
+        copy_incrementally(storage, source.storage)
+        source.close()
+        with closing(ZODB.DB(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))) as copy:
+            assert list_pages(copy) == list_pages(database)
+    deployment.run("verify", "--servers", deployment.servers)
+
+
+def test_repeated_copy_is_refused(deployment, source):
+    storage = TidemarkStorage(deployment.socket_path)
+    storage.copyTransactionsFrom(source.storage)
+    with pytest.raises(StorageTransactionError, match="does not follow the last copied one"):
+        storage.copyTransactionsFrom(source.storage)
+
+
+def test_split_transaction_is_atomic_and_resumes(deployment, source, monkeypatch):
+    storage = TidemarkStorage(deployment.socket_path, timeout=1)
+    storage.copyTransactionsFrom(source.storage)
+    previous_serial = source.lastTransaction()
+    with source.transaction() as connection:
+        connection.root()["home"]["tags"] = [PersistentMapping(key=key) for key in range(9000)]
+        write_blob(connection.root()["home"]["file"], b"changed")
+        blob_oid = connection.root()["home"]["file"]._p_oid
+    monkeypatch.setattr(restoring, "_MAX_UNSPLIT_OBJECTS", 100)
+    commit_stores, part_tids = restoring.commit_stores, []
+
+    def fail_at_third_part(commit, *arguments):
+        if len(part_tids) == 2:
+            raise OSError("The disk failed")
+        part_tids.append(commit_stores(commit, *arguments))
+
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(restoring, "commit_stores", fail_at_third_part)
+        copy_incrementally(source.storage, storage)
+    assert storage.lastTransaction() == previous_serial
+    with pytest.raises(StorageError, match="import"):
+        load_current(storage, blob_oid)
+    copy_incrementally(source.storage, storage)
+    assert storage.lastTransaction() == source.lastTransaction()
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)
+        tags = open_connection(database)[1]["home"]["tags"]
+        assert [tag["key"] for tag in tags] == list(range(9000))
+
+
+def test_start_inside_packed_history_skips_no_change(deployment, tmp_path):
+    with (
+        open_database(deployment) as database,
+        closing(ZODB.FileStorage.FileStorage(str(tmp_path / "Copy.fs"))) as copy,
+    ):
+        manager, root = open_connection(database)
+        with manager:
+            root.update({name: PersistentMapping() for name in ("kept", "changed", "deleted")})
+        deleted_oid = root["deleted"]._p_oid
+        copy.copyTransactionsFrom(database.storage)
+        for value in range(3):
+            with manager:
+                root["changed"]["value"] = value
+                root.pop("deleted", None)
+        deletion = TransactionMetaData()
+        database.storage.tpc_begin(deletion)
+        database.storage.deleteObject(deleted_oid, database.storage.getTid(deleted_oid), deletion)
+        database.storage.tpc_vote(deletion)
+        database.storage.tpc_finish(deletion)
+        database.pack(time.time())
+        with manager:
+            root["new"] = PersistentMapping()
+        copy_incrementally(database.storage, copy)
+        for page in root, *root.values():
+            assert load_current(copy, page._p_oid) == load_current(database.storage, page._p_oid)
+        with pytest.raises(POSKeyError):
+            load_current(copy, deleted_oid)
+
+
+def test_import_and_export_keep_blobs(deployment, source, tmp_path):
+    def transfer(*arguments):
+        command = [Path(sys.executable).with_name("tidemark-zodb"), *arguments]
+        command += ["--socket", deployment.socket_path]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+
+    assert "is missing" in transfer("import", "Data.fs", "--blob-directory", "other").stderr
+    assert transfer("import", "Data.fs", "--blob-directory", "blobs").stdout == "Copied 3 objects\n"
+    assert "pass --blob-directory" in transfer("export", "Copy.fs").stderr
+    assert transfer("export", "Copy.fs", "--blob-directory", "copy").stdout == "Copied 3 objects\n"
+    with closing(ZODB.DB(str(tmp_path / "Copy.fs"), blob_dir=str(tmp_path / "copy"))) as copy:
+        assert list_pages(copy) == list_pages(source)

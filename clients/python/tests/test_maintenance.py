@@ -1,0 +1,155 @@
+"""Undo, pack, iteration over records and the URI, beyond ZODB's own tests."""
+
+import importlib.metadata
+import pickle
+import time
+from contextlib import closing
+
+import pytest
+import ZODB
+from helpers import open_connection, open_database
+from persistent.mapping import PersistentMapping
+from ZODB.Connection import TransactionMetaData
+from ZODB.POSException import (
+    ConflictError,
+    DanglingReferenceError,
+    POSKeyError,
+    StorageError,
+    UndoError,
+)
+from ZODB.serialize import referencesf
+from ZODB.utils import load_current, p64, u64, z64
+
+from tidemark_zodb import AgentError, TidemarkStorage
+from tidemark_zodb.transfer import import_file_storage
+
+
+def undo_commit(database, index):
+    with database.transaction() as connection:
+        entry = database.undoLog(index, index + 1)[0]
+        database.undo(entry["id"], connection.transaction_manager.get())
+
+
+class TestSharedDatabase:
+    @pytest.fixture
+    def database(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            with database.transaction() as connection:
+                connection.root().clear()
+                connection.root().update(news=PersistentMapping(), home=PersistentMapping())
+            yield database
+
+    def test_undo_keeps_an_object_that_was_linked_later(self, database):
+        manager, root = open_connection(database)
+        with manager:
+            root["news"]["article"] = article = PersistentMapping()
+        with manager:
+            root["home"]["featured"] = article
+        with pytest.raises(UndoError, match="has linked the object"):
+            undo_commit(database, 1)
+        with manager:
+            del root["home"]["featured"]
+        undo_commit(database, 2)
+        with pytest.raises(POSKeyError):
+            load_current(database.storage, article._p_oid)
+        assert [entry["size"] > 0 for entry in database.history(article._p_oid, 9)] == [False, True]
+
+    def test_description_cannot_hide_a_transaction(self, database):
+        for description in "tidemark gc", "tidemark blob chunks", "tidemark references":
+            with database.transaction(description) as connection:
+                connection.root()["home"]["note"] = description
+            assert database.undoLog(0, 1)[0]["description"] == description
+
+    def test_link_to_a_collected_object_fails(self, database):
+        manager, root = open_connection(database)
+        news = root["news"]
+        with database.transaction() as connection:
+            del connection.root()["news"]
+        database.pack(time.time())
+        root["home"]["archive"] = news
+        with pytest.raises((ConflictError, DanglingReferenceError)):
+            manager.commit()
+        manager.abort()
+
+    def test_records_are_listed_from_any_oid(self, database):
+        with database.transaction() as connection:
+            connection.root()["pages"] = [PersistentMapping(key=key) for key in range(5000)]
+        database.pack(time.time())
+        oids, cursor = [], None
+        while cursor or not oids:
+            oid, serial, record, cursor = database.storage.record_iternext(cursor)
+            assert (record, serial) == load_current(database.storage, oid)
+            oids.append(oid)
+        assert oids == sorted(set(oids)) and len(oids) == len(database.storage) == 5003
+        assert database.storage.record_iternext(p64(u64(oids[99]) + 1))[0] == oids[100]
+        with pytest.raises(ValueError, match="No object"):
+            database.storage.record_iternext(p64(u64(oids[-1]) + 1))
+
+    def test_store_raises_at_the_limit_of_a_commit(self, database):
+        storage, transaction, record = database.storage, TransactionMetaData(), bytes(60 << 20)
+        storage.tpc_begin(transaction)
+        for _ in range(4):
+            storage.store(storage.new_oid(), z64, record, "", transaction)
+        with pytest.raises(AgentError, match="bytes in a commit"):
+            storage.store(storage.new_oid(), z64, record, "", transaction)
+        storage.tpc_abort(transaction)
+
+    def test_uri_opens_the_storage(self, database, shared_deployment):
+        (resolver,) = importlib.metadata.entry_points(group="zodburi.resolvers", name="tidemark")
+        uri = f"tidemark://{shared_deployment.socket_path}"
+        create_storage, options = resolver.load()(f"{uri}?read_only=Yes&connection_pool_size=3")
+        with closing(create_storage()) as storage:
+            assert storage.isReadOnly() and storage.load(z64) == database.storage.load(z64)
+        assert options == {"connection_pool_size": "3"}
+        with pytest.raises(ValueError, match="parameter timeout"):
+            resolver.load()(f"{uri}?timeout=soon")
+
+
+def test_database_that_was_opened_beside_another_needs_pack_gc(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            target = PersistentMapping()
+            root._p_jar.add(target)
+    databases = {}
+    with (
+        closing(ZODB.DB(TidemarkStorage(deployment.socket_path), databases=databases)) as database,
+        closing(ZODB.DB(None, databases=databases, database_name="other")) as other,
+        other.transaction() as connection,
+    ):
+        connection.root()["target"] = connection.get_connection("unnamed")[target._p_oid]
+    for pack_gc, object_count in (None, 2), (False, 2), (True, 1):
+        with open_database(deployment, pack_gc=pack_gc) as database:
+            database.pack(time.time())
+            assert database.objectCount() == object_count
+
+
+def test_first_pack_corrects_reference_lists(deployment, tmp_path):
+    """A wrapper's records may be pickles without references. Their lists claim to be complete."""
+
+    def unwrap(record):
+        return pickle.loads(record)
+
+    with closing(ZODB.DB(None)) as source:
+        with source.transaction() as connection:
+            connection.root()["page"] = PersistentMapping()
+            connection.add(PersistentMapping())
+        records = {oid: load_current(source.storage, oid)[0] for oid in map(p64, range(3))}
+        page_oid = open_connection(source)[1]["page"]._p_oid
+    with closing(ZODB.FileStorage.FileStorage(str(tmp_path / "Data.fs"))) as file:
+        transaction = TransactionMetaData()
+        file.tpc_begin(transaction)
+        for oid, record in records.items():
+            file.store(oid, z64, pickle.dumps(record, 3) + pickle.dumps(None, 3), "", transaction)
+        file.tpc_vote(transaction)
+        serial = file.tpc_finish(transaction)
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        import_file_storage(str(tmp_path / "Data.fs"), storage)
+        with pytest.raises(StorageError, match="references of object 0x00 are unknown"):
+            storage.pack(time.time(), lambda record: referencesf(record[::-1]))
+        assert len(storage) == 3
+        storage.pack(time.time(), lambda record: referencesf(unwrap(record)))
+        assert len(storage) == 2
+        assert [storage.getTid(oid) for oid in (z64, page_oid)] == [serial, serial]
+        assert len(storage.history(z64, 9)) == 1
+        assert [len(list(transaction)) for transaction in storage.iterator()] == [2]

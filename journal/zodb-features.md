@@ -1,0 +1,56 @@
+# Blobs, undo, pack and copies for ZODB
+
+## Problem
+
+The storage of 0.3 had none of them, so no site with a blob could move, and zodbconvert, zodbupdate, zodbverify and zc.zodbdgc stopped at once.
+[The manual](../docs/agent.md) has the rules. These are the reasons. Options without a figure were rejected by reasoning.
+
+## Where the storage keeps its own state
+
+An incremental copy needs the last copied serial, atomically with each transaction. A pack needs its time, and whether the database was ever mounted.
+
+| Option | Result |
+|---|---|
+| The last commit's metadata | It expires with the change log. `lastTransaction` would then return the present, and zodbconvert would skip transactions silently |
+| A header of the root object | Every copied transaction would rewrite the root, which may be large or absent |
+| The import marker | The database is out of service while it exists |
+| An allocated OID | Nothing would say which one, and the source may use it later |
+| **One reserved OID** | Chosen. It needs one condition in the vote. The first ordinary commit writes it, so it conflicts with a concurrent copy |
+
+## Blobs
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How the bytes reach the agent | Through the socket | By path: a member of the socket's group could make the agent store its own private key, and read it back |
+| Who owns an upload | The connection, until its commit ends. A merge reuses it; a new connection uploads again | A registry in the agent, which needs expiry and does not survive a restart either |
+| A download that outlasts the worker's timeout | It runs in the background, and the worker asks again every 2 s | No timeout, which hides a stopped agent |
+| Telling a blob's record from others | The old header with an impossible serial | A new magic number: among 300 million encrypted records of 0.3, one starts with given 4 bytes in 7% of databases |
+| The OIDs of a copy's blobs | 2^28 above the source's, after a first pass has claimed the highest | The next free ones, which the source's later transactions use. A fixed distant range, which a site that has moved once already uses |
+| Blobs in `import` | Before the marker | Under it, where the servers refuse uploads. After it, when applications would find blobs missing |
+
+## Undo
+
+The Java undo refuses after any later write, and in ZODB that includes the undo of the next commit. So the storage computes the writes by FileStorage's rules.
+FileStorage compares blobs by their pickles, which are all equal, and so overwrites a later blob. Here the blob's OID is compared.
+
+FileStorage also deletes a created object that a later transaction has linked. Refusing after any later link would also refuse after that link was removed,
+and after a redo. The storage finds the commits that added such a reference, and checks whether their objects still have it. It searches before the vote, and then the few
+commits up to the grant, whose lock keeps further ones out. **A vote that is lost and repeated is not searched again;** a link in that interval dangles until a redo.
+
+## Pack
+
+`trimHistory` needs the admin role, is held back by open snapshots, and would shorten what a backup can restore. Caches also keep old revisions that the servers have dropped.
+So a pack records its time, below which the storage offers nothing, and leaves the space to the retention.
+
+0.1 stored no reference lists, and `import --untransform` of 0.2 and 0.3 stored complete, empty ones if the wrapper's output was itself a pickle. Collecting by them would delete live
+objects. Parsing every record in each pack would limit it to Python's speed, so only the first one does.
+
+## Iterator
+
+A start below the horizon could be refused, but then a site could cut back only within `history.retention`. The index keeps every deletion's TID, so the state at the horizon
+can stand for all changes since the start. The horizon moves while a pin travels to the primary, so the iterator starts 5 s above it.
+
+## Copies
+
+One commit for each source transaction keeps the history, and is atomic with the position. Batching would have to drop revisions, since a catalog's objects recur in nearly every transaction.
+`import` is the fast way, and sets the position, so that the two combine.
