@@ -14,7 +14,7 @@ public enum HeapShare {
   SPOOL(3, 256L << 20),
 
   /** The primary's memory of recently written keys. */
-  RECENT_KEYS(8, Long.MAX_VALUE),
+  RECENT_KEYS(6, Long.MAX_VALUE),
 
   /** The cache of change summaries, and the newest large invalidation record. */
   CATCH_UP(2, 256L << 20),
@@ -39,6 +39,9 @@ public enum HeapShare {
 
   /** Intact copies of damaged superseded versions. */
   REPAIRED_HISTORY(1, 128L << 20),
+
+  /** The tables, indexes and blocks of sorted runs. */
+  RUN_CACHE(3, 4L << 30),
 
   /** Decoded map nodes. It gets only what the other shares leave of {@link #TOTAL_PERCENT}. */
   NODE_CACHE(25, Long.MAX_VALUE);

@@ -21,15 +21,18 @@ import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.NotResidentException;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.tree.KeyCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -191,23 +194,36 @@ public final class ApplyBenchmark {
 
   /** The first pass warms the compiler and the caches. */
   private void measureSearches() throws IOException {
-    PostingSearches searches = new PostingSearches(() -> viewMap(store));
+    PostingSearches searches = new PostingSearches(this::readPage);
     for (int pass = 0; pass < 2; pass++) {
       searches.measureSearches(/* intersects= */ false);
       searches.measureSearches(/* intersects= */ true);
     }
   }
 
-  private static MapView viewMap(NodeCachingStore nodes) {
-    MapView runs =
-        nodes.getRuns().findMap(ROOT_OID, nodes.getLastTid(), /* blocking= */ true, () -> {});
-    return runs != null ? runs : MapView.viewTree(nodes.viewNodes(nodes.getLastTid()), ROOT_OID);
+  /** Starts without waiting for the disk, as a server's event loop does. */
+  private TreeNode readPage(MapQuery query) {
+    try {
+      return query.readPage(viewMap(store, /* blocking= */ false));
+    } catch (NotResidentException _) {
+      return query.readPage(viewMap(store, /* blocking= */ true));
+    }
+  }
+
+  private static MapView viewMap(NodeCachingStore nodes, boolean blocking) {
+    long tid = nodes.getLastTid();
+    MapView runs = nodes.getRuns().findMap(ROOT_OID, tid, blocking, () -> {});
+    return runs != null
+        ? runs
+        : MapView.viewTree(
+            blocking ? nodes.viewNodes(tid) : nodes.viewResidentNodes(tid), ROOT_OID);
   }
 
   /** Reads the stored versions, past the cache. */
   private void checkEntryCount(long expectedCount, ObjectStore objects) {
     KeyCursor cursor =
-        viewMap(new NodeCachingStore(objects, 1 << 20)).openCursor(KeyInterval.ALL, false);
+        viewMap(new NodeCachingStore(objects, 1 << 20), /* blocking= */ true)
+            .openCursor(KeyInterval.ALL, false);
     long entryCount = 0;
     while (cursor.peekKey() != null) {
       entryCount += cursor.takePeekedEntry() == null ? 0 : 1;

@@ -3,12 +3,11 @@ package dev.tidemark.benchmark.micro;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapQuery;
-import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
@@ -23,10 +22,10 @@ final class PostingSearches {
   private final UniformRandomProvider provider = random::nextLong;
   private final DiscreteSampler words =
       RejectionInversionZipfSampler.of(provider, PostingWorkload.WORD_COUNT, 1.1);
-  private final Supplier<MapView> mapSource;
+  private final Function<MapQuery, TreeNode> pageReader;
 
-  PostingSearches(Supplier<MapView> mapSource) {
-    this.mapSource = mapSource;
+  PostingSearches(Function<MapQuery, TreeNode> pageReader) {
+    this.pageReader = pageReader;
   }
 
   /** Prints the figures of searches for one word or for two. */
@@ -66,7 +65,7 @@ final class PostingSearches {
           otherPrefix == null
               ? range
               : new MapQuery.Intersection(range, new KeyIntersection(prefix, otherPrefix));
-      TreeNode page = query.readPage(mapSource.get());
+      TreeNode page = pageReader.apply(query);
       count += page.getEntryCount();
       unread = new KeyInterval(prefix, page.lowKey());
     }

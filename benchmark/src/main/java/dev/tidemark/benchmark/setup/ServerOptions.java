@@ -25,7 +25,7 @@ public final class ServerOptions {
   public record Servers(Driver driver, Runnable cacheLimiter) {}
 
   private static final List<HeapShare> HEAP_CACHES =
-      List.of(HeapShare.RECENT_VERSIONS, HeapShare.NODE_CACHE);
+      List.of(HeapShare.RECENT_VERSIONS, HeapShare.RUN_CACHE, HeapShare.NODE_CACHE);
 
   @Option(
       names = "--servers",

@@ -77,7 +77,9 @@ public final class NodeCachingStore extends ForwardingObjectStore {
   public NodeCachingStore(ObjectStore store, long capacityBytes, NodeWorkers workers) {
     super(store);
     this.workers = workers;
-    runs = new RunStore(store, capacityBytes / 2, workers.reads());
+    runs =
+        new RunStore(
+            store, Math.min(capacityBytes, HeapShare.RUN_CACHE.getBytes()), workers.reads());
     long prefetchBytes = Math.min(MAX_PREFETCH_BYTES, capacityBytes / PREFETCH_DIVISOR);
     prefetchedNodes = new PrefetchedNodes(store, prefetchBytes);
     table = new NodeTable(capacityBytes - prefetchBytes);

@@ -20,6 +20,7 @@ record BuiltRun(
         summary.sizeBytes(),
         summary.operationCount(),
         summary.removalCount(),
-        summary.termRemovalCount());
+        summary.termRemovalCount(),
+        summary.suffixes());
   }
 }

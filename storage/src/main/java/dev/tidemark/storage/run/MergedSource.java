@@ -1,65 +1,72 @@
 package dev.tidemark.storage.run;
 
 import dev.tidemark.tree.TreeEntry;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The newest operation on each key of several sources. */
 final class MergedSource extends OperationSource {
-  /** The oldest first. */
-  private final OperationSource[] sources;
-
-  /** A binary heap of the indexes of the sources that are not exhausted, by key and then by age. */
-  private final int[] heap;
-
-  /** The first eight bytes of each source's key, complemented in descending order. */
-  private final long[] keyPrefixes;
+  /** A binary heap of the sources that are not exhausted, by key and then by age. */
+  private OperationSource[] heap = new OperationSource[16];
 
   private int heapSize;
   private byte[] passedKey = NO_BYTES;
 
-  /** {@code sources} are the oldest first, and each has been positioned. */
-  MergedSource(List<? extends OperationSource> sources, boolean descending) {
+  MergedSource(boolean descending) {
     super(descending);
-    this.sources = sources.toArray(new OperationSource[0]);
-    heap = new int[this.sources.length];
-    keyPrefixes = new long[heap.length];
-    for (int index = 0; index < heap.length; index++) {
-      if (!this.sources[index].exhausted) {
-        heap[heapSize++] = index;
-        updatePrefix(index);
-      }
+    exhausted = true;
+  }
+
+  /**
+   * Adds {@code source} from {@code bound} on. A higher {@code sequence} marks newer operations.
+   */
+  void addSource(OperationSource source, long sequence, byte @Nullable [] bound) {
+    source.seek(bound);
+    if (source.exhausted) {
+      return;
     }
-    for (int position = heapSize / 2 - 1; position >= 0; position--) {
-      siftDown(position);
+    source.sequence = sequence;
+    updatePrefix(source);
+    if (heapSize == heap.length) {
+      heap = Arrays.copyOf(heap, 2 * heapSize);
     }
+    int position = heapSize++;
+    for (;
+        position > 0 && precedes(source, heap[(position - 1) / 2]);
+        position = (position - 1) / 2) {
+      heap[position] = heap[(position - 1) / 2];
+    }
+    heap[position] = source;
     exposeTop();
   }
 
   @Override
   void advance() {
+    OperationSource top = heap[0];
     int length = keyLength;
-    long prefix = keyPrefixes[heap[0]];
+    long prefix = top.keyPrefix;
     if (passedKey.length < length) {
       passedKey = new byte[2 * length];
     }
     System.arraycopy(data, keyOffset, passedKey, 0, length);
-    OperationSource top = sources[heap[0]];
+    OperationSource advanced;
     do {
-      top.advance();
+      advanced = top;
+      advanced.advance();
       restoreHeap();
-      top = sources[heap[0]];
+      top = heap[0];
     } while (heapSize > 0
+        && top.sequence != advanced.sequence
+        && top.keyPrefix == prefix
         && top.keyLength == length
-        && keyPrefixes[heap[0]] == prefix
         && TreeEntry.compareBytes(top.data, top.keyOffset, length, passedKey, 0, length) == 0);
     exposeTop();
   }
 
   @Override
   void seek(byte @Nullable [] bound) {
-    while (heapSize > 0 && sources[heap[0]].isBefore(bound)) {
-      OperationSource top = sources[heap[0]];
+    while (heapSize > 0 && heap[0].isBefore(bound)) {
+      OperationSource top = heap[0];
       top.seek(bound);
       PayloadReader.checkCondition(
           top.exhausted || !top.isBefore(bound), "a run's keys are out of order");
@@ -70,41 +77,35 @@ final class MergedSource extends OperationSource {
 
   /** Called after the top source has moved. */
   private void restoreHeap() {
-    if (sources[heap[0]].exhausted) {
-      heap[0] = heap[--heapSize];
+    OperationSource source = heap[0];
+    if (source.exhausted) {
+      source = heap[--heapSize];
     } else {
-      updatePrefix(heap[0]);
+      updatePrefix(source);
     }
-    siftDown(0);
-  }
-
-  private void updatePrefix(int index) {
-    OperationSource source = sources[index];
-    long prefix = TreeEntry.readPrefix(source.data, source.keyOffset, source.keyLength);
-    keyPrefixes[index] = (descending ? ~prefix : prefix) + Long.MIN_VALUE;
-  }
-
-  private void siftDown(int position) {
-    int index = heap[position];
-    for (int child = 2 * position + 1; child < heapSize; child = 2 * position + 1) {
+    int position = 0;
+    for (int child = 1; child < heapSize; child = 2 * position + 1) {
       if (child + 1 < heapSize && precedes(heap[child + 1], heap[child])) {
         child++;
       }
-      if (precedes(index, heap[child])) {
+      if (precedes(source, heap[child])) {
         break;
       }
       heap[position] = heap[child];
       position = child;
     }
-    heap[position] = index;
+    heap[position] = source;
   }
 
-  private boolean precedes(int index, int otherIndex) {
-    if (keyPrefixes[index] != keyPrefixes[otherIndex]) {
-      return keyPrefixes[index] < keyPrefixes[otherIndex];
+  private static void updatePrefix(OperationSource source) {
+    source.keyPrefix =
+        TreeEntry.readPrefix(source.data, source.keyOffset, source.keyLength) + Long.MIN_VALUE;
+  }
+
+  private boolean precedes(OperationSource source, OperationSource other) {
+    if (source.keyPrefix != other.keyPrefix) {
+      return (source.keyPrefix < other.keyPrefix) != descending;
     }
-    OperationSource source = sources[index];
-    OperationSource other = sources[otherIndex];
     int order =
         TreeEntry.compareBytes(
             source.data,
@@ -113,13 +114,13 @@ final class MergedSource extends OperationSource {
             other.data,
             other.keyOffset,
             other.keyLength);
-    return order == 0 ? index > otherIndex : (order < 0) != descending;
+    return order == 0 ? source.sequence > other.sequence : (order < 0) != descending;
   }
 
   private void exposeTop() {
     exhausted = heapSize == 0;
     if (!exhausted) {
-      OperationSource top = sources[heap[0]];
+      OperationSource top = heap[0];
       data = top.data;
       keyOffset = top.keyOffset;
       keyLength = top.keyLength;

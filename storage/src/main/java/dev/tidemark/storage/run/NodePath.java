@@ -13,19 +13,24 @@ record NodePath(
     @Nullable NodePath parent, int childIndex, long oid, BufferNode node, KeyInterval range) {
   /** Returns the node at {@code address}, or the top node if that is lower. */
   static NodePath findNode(RunReader reader, BufferNode top, NodeAddress address) {
-    NodePath path = new NodePath(null, 0, reader.getRootOid(), top, KeyInterval.ALL);
+    NodePath path = createTop(reader, top);
     while (path.node.level() > address.level()) {
-      BufferNode node = path.node;
-      int index = node.findChildIndex(address.key(), false);
-      path =
-          new NodePath(
-              path,
-              index,
-              node.children().get(index).oid(),
-              reader.readChild(node, index),
-              node.getChildRange(index, path.range));
+      path = path.descendTo(reader, path.node.findChildIndex(address.key(), false));
     }
     return path;
+  }
+
+  static NodePath createTop(RunReader reader, BufferNode top) {
+    return new NodePath(null, 0, reader.getRootOid(), top, KeyInterval.ALL);
+  }
+
+  NodePath descendTo(RunReader reader, int index) {
+    return new NodePath(
+        this,
+        index,
+        node.children().get(index).oid(),
+        reader.readChild(node, index),
+        node.getChildRange(index, range));
   }
 
   NodeAddress getAddress() {

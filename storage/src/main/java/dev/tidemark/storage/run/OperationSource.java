@@ -28,6 +28,10 @@ abstract class OperationSource {
 
   boolean exhausted;
 
+  // A MergedSource orders its sources by these two.
+  long keyPrefix;
+  long sequence;
+
   OperationSource(boolean descending) {
     this.descending = descending;
   }

@@ -11,7 +11,12 @@ import java.util.function.ToLongFunction;
  * @param termRemovalCount the most removals that it has of one term
  */
 record Run(
-    long indexOid, int sizeBytes, int operationCount, int removalCount, int termRemovalCount) {
+    long indexOid,
+    int sizeBytes,
+    int operationCount,
+    int removalCount,
+    int termRemovalCount,
+    SuffixRange suffixes) {
   static Run decode(PayloadReader payload) {
     int maxValue = Integer.MAX_VALUE;
     return new Run(
@@ -19,7 +24,8 @@ record Run(
         payload.getInt(maxValue),
         payload.getInt(maxValue),
         payload.getInt(maxValue),
-        payload.getInt(maxValue));
+        payload.getInt(maxValue),
+        new SuffixRange(payload.input().getLong(), payload.input().getLong()));
   }
 
   void encode(PayloadWriter payload) {
@@ -29,6 +35,8 @@ record Run(
         .putVarint(operationCount)
         .putVarint(removalCount)
         .putVarint(termRemovalCount);
+    payload.putFixed(suffixes.min(), Long.BYTES);
+    payload.putFixed(suffixes.max(), Long.BYTES);
   }
 
   static long sumRuns(List<Run> runs, ToLongFunction<Run> field) {

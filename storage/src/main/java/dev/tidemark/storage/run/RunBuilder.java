@@ -18,6 +18,7 @@ final class RunBuilder {
   private final List<byte[]> boundaryKeys = new ArrayList<>();
   private final LongArrayList termHashes = new LongArrayList();
   private byte[] lastKey = new byte[64];
+  private SuffixRange suffixes = SuffixRange.EMPTY;
   private int lastKeyLength;
   private int lastTermLength;
   private int blockOperationCount;
@@ -68,12 +69,13 @@ final class RunBuilder {
   }
 
   BuiltRun buildRun() {
+    includeLastSuffix();
     if (blockOperationCount > 0) {
       finishBlock();
     }
     boundaryKeys.add(Arrays.copyOf(lastKey, lastKeyLength));
     return new BuiltRun(
-        new Run(0, finishedBytes, operationCount, removalCount, maxTermRemovalCount),
+        new Run(0, finishedBytes, operationCount, removalCount, maxTermRemovalCount, suffixes),
         blockEnvelopes,
         boundaryKeys,
         TermFilter.createFromHashes(termHashes));
@@ -81,14 +83,24 @@ final class RunBuilder {
 
   /** Consecutive keys without a term count as one term's. */
   private void startTerm(byte[] data, int keyOffset, int keyLength) {
+    includeLastSuffix();
     int termLength = Terms.findTermLength(data, keyOffset, keyLength);
     if (termLength > 0) {
+      suffixes = suffixes.include(SuffixRange.readSuffix(data, keyOffset, keyLength, termLength));
       termHashes.add(Terms.computeHash(data, keyOffset, termLength));
     }
     if (termLength > 0 || lastTermLength > 0) {
       termRemovalCount = 0;
     }
     lastTermLength = termLength;
+  }
+
+  /** A term's first and last key have its lowest and highest suffix. */
+  private void includeLastSuffix() {
+    if (lastTermLength > 0) {
+      suffixes =
+          suffixes.include(SuffixRange.readSuffix(lastKey, 0, lastKeyLength, lastTermLength));
+    }
   }
 
   private void writeOperation(OperationSource source, int sharedLength) {

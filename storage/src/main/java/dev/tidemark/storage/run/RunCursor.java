@@ -3,48 +3,36 @@ package dev.tidemark.storage.run;
 import dev.tidemark.tree.KeyCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an interval of a run map, one leaf's range at a time. For that range it merges the tables
- * and the runs of the nodes from the top to the leaf. The sources of a node keep their positions
- * while the cursor stays below it.
- *
- * <p>For the keys of one term it reads only the slots and the runs that may have the term. From a
- * cold disk it reads the runs' indexes in parallel, and then their blocks.
+ * and the runs of the nodes from the top to the leaf. The runs of a node keep their positions while
+ * the cursor stays below it.
  */
 final class RunCursor implements KeyCursor {
   /** The visited keys that count as the work of reading one leaf of a tree. */
   private static final int KEYS_PER_LEAF = 128;
 
-  /** A node on the path to the leaf, and the sources of its runs, the oldest first. */
-  private record Level(BufferNode node, KeyInterval range, List<RunSource> sources) {}
-
   private final RunReader reader;
   private final BufferNode top;
-  private final List<TableContents> tables;
   private final KeyInterval interval;
   private final boolean descending;
-  private final boolean hasTerm;
-  private final long termHash;
-  private final List<Level> path = new ArrayList<>();
+  private final UnopenedSources unopened;
+  private final MergedSource merged;
 
-  private @Nullable MergedSource tableSource;
+  /** Null before the first read. */
+  private @Nullable NodePath leaf;
 
-  /** Null before the first read, and while the cursor is outside the leaf's range. */
-  private @Nullable MergedSource source;
-
-  /** Where the next descent starts, as {@link OperationSource} defines a bound. */
+  /** Where the cursor started or last skipped to, as {@link OperationSource} defines a bound. */
   private byte @Nullable [] bound;
 
-  /** The part of the interval that lies in the leaf's range. */
-  private KeyInterval segment;
+  /** Where the interval or the leaf's range ends, whichever comes first. */
+  private byte @Nullable [] segmentEnd;
 
+  private boolean isInSegment;
   private byte @Nullable [] peekedKey;
   private boolean finished;
   private int leafCount;
@@ -58,28 +46,27 @@ final class RunCursor implements KeyCursor {
       boolean descending) {
     this.reader = reader;
     this.top = top;
-    this.tables = tables;
     this.interval = interval;
     this.descending = descending;
-    int termLength = Terms.findCommonTermLength(interval);
-    hasTerm = termLength > 0;
-    termHash = Terms.computeHash(interval.lowKey(), 0, termLength);
+    unopened = new UnopenedSources(reader, tables, interval, descending);
+    merged = new MergedSource(descending);
     bound = descending ? interval.highKey() : interval.lowKey();
-    segment = interval;
     finished = interval.isEmpty();
   }
 
   @Override
   public byte @Nullable [] peekKey() {
     while (peekedKey == null && !finished) {
-      MergedSource merged = source != null ? source : openSegment();
-      byte[] end = getEnd(segment);
-      if (!merged.exhausted && (end == null || merged.isBefore(end))) {
+      if (!isInSegment) {
+        enterSegment();
+      }
+      unopened.openReachedSources(merged, bound, segmentEnd);
+      if (!merged.exhausted && (segmentEnd == null || merged.isBefore(segmentEnd))) {
         peekedKey = merged.copyKey();
-      } else if (end == null) {
+      } else if (segmentEnd == null) {
         finished = true;
       } else {
-        leaveSegment(end);
+        leaveSegment(segmentEnd);
       }
     }
     return peekedKey;
@@ -87,7 +74,7 @@ final class RunCursor implements KeyCursor {
 
   @Override
   public boolean isPeekedKeyRemoved() {
-    return Objects.requireNonNull(source).isRemoval();
+    return merged.isRemoval();
   }
 
   @Override
@@ -99,14 +86,14 @@ final class RunCursor implements KeyCursor {
 
   /** Returns the entry of the key that {@link #peekKey} has just returned, if it has one. */
   @Nullable TreeEntry createPeekedEntry() {
-    return Objects.requireNonNull(source).createEntry(Objects.requireNonNull(peekedKey));
+    return merged.createEntry(Objects.requireNonNull(peekedKey));
   }
 
   @Override
   public void skipPeekedEntry() {
     peekedKey = null;
     visitedKeyCount++;
-    Objects.requireNonNull(source).advance();
+    merged.advance();
   }
 
   @Override
@@ -115,14 +102,12 @@ final class RunCursor implements KeyCursor {
     if (finished || !precedes(bound, newBound)) {
       return;
     }
-    byte[] end = getEnd(segment);
-    if (source == null || (end != null && !precedes(newBound, end))) {
+    if (!isInSegment || (segmentEnd != null && !precedes(newBound, segmentEnd))) {
       leaveSegment(newBound);
-    } else if (!source.exhausted && source.isBefore(newBound)) {
-      peekedKey = null;
-      prefetchBlocks(newBound, path.size());
-      source.seek(newBound);
+      return;
     }
+    bound = newBound;
+    seekBound();
   }
 
   @Override
@@ -141,101 +126,47 @@ final class RunCursor implements KeyCursor {
         : first != null && KeyInterval.isBelow(first, second);
   }
 
-  private void leaveSegment(byte[] newBound) {
-    byte[] end = getEnd(interval);
-    finished = end != null && !precedes(newBound, end);
-    bound = newBound;
-    source = null;
-    peekedKey = null;
-  }
-
-  private MergedSource openSegment() {
-    leafCount++;
-    while (!path.isEmpty() && !reachesBound(path.getLast().range)) {
-      path.removeLast();
-    }
-    int keptCount = path.size();
-    descendToLeaf();
-    prefetchBlocks(bound, keptCount);
-    List<OperationSource> sources = new ArrayList<>();
-    for (int depth = path.size() - 1; depth >= 0; depth--) {
-      for (RunSource run : path.get(depth).sources) {
-        if (depth >= keptCount) {
-          run.seek(bound);
-        }
-        sources.add(run);
-      }
-    }
-    sources.add(tableSource != null ? tableSource : openTables());
-    MergedSource merged = new MergedSource(sources, descending);
-    merged.seek(bound);
-    segment = interval.intersect(path.getLast().range);
-    source = merged;
-    return merged;
-  }
-
   /** Returns whether {@code range}, in which the cursor has been, extends beyond the bound. */
   private boolean reachesBound(KeyInterval range) {
     byte[] end = getEnd(range);
     return end == null || precedes(bound, end);
   }
 
-  private void descendToLeaf() {
-    int keptCount = path.size();
-    if (path.isEmpty()) {
-      path.add(new Level(top, KeyInterval.ALL, new ArrayList<>()));
-    }
-    for (Level parent = path.getLast(); parent.node.level() > 0; parent = path.getLast()) {
-      int index = parent.node.findChildIndex(bound, descending);
-      path.add(
-          new Level(
-              reader.readChild(parent.node, index),
-              parent.node.getChildRange(index, parent.range),
-              new ArrayList<>()));
-    }
-    List<Level> addedLevels = path.subList(keptCount, path.size());
-    List<Run> runs = new ArrayList<>();
-    addedLevels.forEach(level -> runs.addAll(level.node.runs()));
-    Iterator<RunIndex> indexes = reader.readIndexes(runs).iterator();
-    for (Level level : addedLevels) {
-      for (int count = level.node.runs().size(); count > 0; count--) {
-        RunIndex index = indexes.next();
-        if ((!hasTerm || index.filter().mayContainTerm(termHash)) && index.overlaps(interval)) {
-          level.sources.add(new RunSource(reader, index, descending));
-        }
-      }
+  private void seekBound() {
+    if (bound != null && !merged.exhausted && merged.isBefore(bound)) {
+      peekedKey = null;
+      unopened.prefetchBlocks(bound);
+      merged.seek(bound);
     }
   }
 
-  /**
-   * The sources of the first {@code positionedCount} levels move only if they are before the bound.
-   */
-  private void prefetchBlocks(byte @Nullable [] newBound, int positionedCount) {
-    if (!reader.isBlocking()) {
-      return;
-    }
-    LongArrayList oids = new LongArrayList();
-    for (int depth = 0; depth < path.size(); depth++) {
-      for (RunSource run : path.get(depth).sources) {
-        if (depth >= positionedCount || (!run.exhausted && run.isBefore(newBound))) {
-          run.collectBlockOid(newBound, oids);
-        }
-      }
-    }
-    reader.prefetchObjects(oids.toLongArray());
+  private void leaveSegment(byte[] newBound) {
+    bound = newBound;
+    finished = !reachesBound(interval);
+    isInSegment = false;
+    peekedKey = null;
   }
 
-  private MergedSource openTables() {
-    List<OperationSource> slots = new ArrayList<>();
-    for (TableContents table : tables) {
-      if (hasTerm) {
-        table.collectTermSources(termHash, reader.getTid(), descending, slots);
-      } else {
-        table.collectSources(reader.getTid(), descending, slots);
+  private void enterSegment() {
+    NodePath path = leaf;
+    if (path == null) {
+      path = NodePath.createTop(reader, top);
+      unopened.addTables(merged, bound);
+      unopened.addRuns(top);
+    } else {
+      seekBound();
+      while (!reachesBound(path.range())) {
+        unopened.removeRuns(path.node().level());
+        path = Objects.requireNonNull(path.parent());
       }
     }
-    slots.forEach(slot -> slot.seek(bound));
-    tableSource = new MergedSource(slots, descending);
-    return tableSource;
+    while (path.node().level() > 0) {
+      path = path.descendTo(reader, path.node().findChildIndex(bound, descending));
+      unopened.addRuns(path.node());
+    }
+    leaf = path;
+    leafCount++;
+    segmentEnd = getEnd(interval.intersect(path.range()));
+    isInSegment = true;
   }
 }

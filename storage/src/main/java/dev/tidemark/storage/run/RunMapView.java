@@ -35,7 +35,8 @@ final class RunMapView implements MapView {
   @Override
   public @Nullable TreeEntry findEntry(byte[] key) {
     lookupCount++;
-    RunCursor cursor = openCursor(KeyInterval.ofKey(key), false);
+    // In descending order, the cursor opens no run that is older than the key's sort value.
+    RunCursor cursor = openCursor(KeyInterval.ofKey(key), true);
     return cursor.peekKey() == null ? null : cursor.createPeekedEntry();
   }
 

@@ -41,17 +41,17 @@ final class RunMerger {
 
   /** {@code cached} holds the first slots of the sealed {@code table}, or is null. */
   Result flushTable(LogTable table, @Nullable TableContents cached) {
-    List<OperationSource> sources = new ArrayList<>();
-    if (cached != null) {
-      cached.collectSources(Long.MAX_VALUE, false, sources);
-    }
-    long[] missingOids = table.listOids(sources.size(), table.sealedCount());
+    List<KeyOperations> slots =
+        cached == null ? new ArrayList<>() : cached.listSlots(Long.MAX_VALUE);
+    long[] missingOids = table.listOids(slots.size(), table.sealedCount());
     reader.prefetchObjects(missingOids);
     for (long oid : missingOids) {
-      KeyOperations operations = reader.readSlot(oid).operations();
-      sources.add(new SlotSource(operations, 0, operations.getCount(), false));
+      slots.add(reader.readSlot(oid).operations());
     }
-    copyOperations(mergeSources(sources), null);
+    copyOperations(
+        mergeSources(
+            slots.stream().<OperationSource>map(slot -> new SlotSource(slot, false)).toList()),
+        null);
     return new Result(runs, replacedOids);
   }
 
@@ -77,7 +77,9 @@ final class RunMerger {
 
   private MergedSource openRuns(List<Run> inputs) {
     List<OperationSource> sources = new ArrayList<>();
-    for (RunIndex index : reader.readIndexes(inputs)) {
+    reader.prefetchObjects(inputs.stream().mapToLong(Run::indexOid).toArray());
+    for (Run run : inputs) {
+      RunIndex index = reader.readIndex(run);
       replacedOids.addElements(replacedOids.size(), index.blockOids());
       sources.add(new RunSource(reader, index, false));
     }
@@ -87,8 +89,11 @@ final class RunMerger {
   }
 
   private static MergedSource mergeSources(List<OperationSource> sources) {
-    sources.forEach(source -> source.seek(OperationSource.NO_BYTES));
-    return new MergedSource(sources, false);
+    MergedSource merged = new MergedSource(false);
+    for (int index = 0; index < sources.size(); index++) {
+      merged.addSource(sources.get(index), index, OperationSource.NO_BYTES);
+    }
+    return merged;
   }
 
   /** Makes one run of the operations below {@code highKey}. */

@@ -8,8 +8,6 @@ import dev.tidemark.storage.DamagedRecordException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -100,16 +98,6 @@ final class RunReader {
 
   RunIndex readIndex(Run run) {
     return readObject(run.indexOid(), PayloadType.INDEX, RunIndex.class, mode != Mode.MERGING);
-  }
-
-  /** Returns the indexes of {@code runList}, which it reads in parallel. */
-  List<RunIndex> readIndexes(List<Run> runList) {
-    if (isBlocking()) {
-      prefetchObjects(runList.stream().mapToLong(Run::indexOid).toArray());
-    }
-    List<RunIndex> indexes = new ArrayList<>(runList.size());
-    runList.forEach(run -> indexes.add(readIndex(run)));
-    return indexes;
   }
 
   RunBlock readBlock(long oid) {

@@ -11,6 +11,10 @@ final class SlotSource extends OperationSource {
   private final int endIndex;
   private int index;
 
+  SlotSource(KeyOperations operations, boolean descending) {
+    this(operations, 0, operations.getCount(), descending);
+  }
+
   SlotSource(KeyOperations operations, int startIndex, int endIndex, boolean descending) {
     super(descending);
     this.operations = operations;

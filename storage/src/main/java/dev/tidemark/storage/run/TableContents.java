@@ -3,8 +3,8 @@ package dev.tidemark.storage.run;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -14,13 +14,13 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * readers take no lock.
  */
 final class TableContents {
+  static final int NO_LINK = -1;
+
   private static final int SLOT_BYTES = 128;
   private static final int BUCKETS_PER_SLOT = 16;
 
   /** The numbers that {@link IndexedSlot#terms} has for each term. */
   private static final int FIELD_COUNT = 4;
-
-  private static final int NO_LINK = -1;
 
   /** A link is a slot's index, above the index of a term in that slot. */
   private static final int TERM_BITS = 20;
@@ -30,8 +30,14 @@ final class TableContents {
    *
    * @param terms for each term its hash, the start and end of its operations, and the link to the
    *     previous term of its bucket
+   * @param cumulativeSuffixes those of this slot and all earlier ones
    */
-  private record IndexedSlot(long tid, KeyOperations operations, int[] terms) {}
+  private record IndexedSlot(
+      long tid,
+      KeyOperations operations,
+      int[] terms,
+      SuffixRange suffixes,
+      SuffixRange cumulativeSuffixes) {}
 
   /** The version of the slot {@code index} that has {@code startTid} is not of this generation. */
   private record UnusedSlot(int index, long startTid) {}
@@ -81,8 +87,10 @@ final class TableContents {
     if (index != slotCount) {
       return;
     }
-    int[] terms = findTerms(operations);
-    slots[index] = new IndexedSlot(tid, operations, terms);
+    slots[index] =
+        indexSlot(
+            tid, operations, index == 0 ? SuffixRange.EMPTY : slots[index - 1].cumulativeSuffixes);
+    int[] terms = slots[index].terms;
     for (int field = 0; field < terms.length; field += FIELD_COUNT) {
       int bucket = terms[field] & (buckets.length() - 1);
       terms[field + 3] = buckets.getPlain(bucket) - 1;
@@ -96,33 +104,70 @@ final class TableContents {
     slotCount = index + 1;
   }
 
-  /** Adds a source for each slot that is used at {@code tid}, the oldest first. */
-  void collectSources(long tid, boolean descending, List<OperationSource> sources) {
+  /** Returns the operations of the slots that are used at {@code tid}, the oldest first. */
+  List<KeyOperations> listSlots(long tid) {
+    List<KeyOperations> used = new ArrayList<>();
     for (int index = 0, count = slotCount; index < count && slots[index].tid <= tid; index++) {
-      KeyOperations operations = slots[index].operations;
-      sources.add(new SlotSource(operations, 0, operations.getCount(), descending));
+      used.add(slots[index].operations);
     }
+    return used;
   }
 
-  /** Like {@link #collectSources}, for only the operations whose term has {@code termHash}. */
-  void collectTermSources(
-      long termHash, long tid, boolean descending, List<OperationSource> sources) {
+  /**
+   * Returns the link to the newest slot at {@code tid} that may have the term, or {@link #NO_LINK}.
+   */
+  int findNewestLink(long termHash, long tid) {
     int hash = (int) termHash;
-    int firstIndex = sources.size();
-    for (int link = buckets.getAcquire(hash & (buckets.length() - 1)) - 1; link != NO_LINK; ) {
-      IndexedSlot slot = slots[link >>> TERM_BITS];
-      int field = FIELD_COUNT * (link & ((1 << TERM_BITS) - 1));
-      if (slot.terms[field] == hash && slot.tid <= tid) {
-        sources.add(
-            new SlotSource(
-                slot.operations, slot.terms[field + 1], slot.terms[field + 2], descending));
-      }
-      link = slot.terms[field + 3];
-    }
-    Collections.reverse(sources.subList(firstIndex, sources.size()));
+    return findLink(buckets.getAcquire(hash & (buckets.length() - 1)) - 1, hash, tid);
   }
 
-  private static int[] findTerms(KeyOperations operations) {
+  /** Returns the link to the same term in the next older slot that has it, or {@link #NO_LINK}. */
+  int findOlderLink(int link) {
+    int[] terms = slots[getSlotIndex(link)].terms;
+    return findLink(terms[getField(link) + 3], terms[getField(link)], Long.MAX_VALUE);
+  }
+
+  SlotSource openTerm(int link, boolean descending) {
+    IndexedSlot slot = slots[getSlotIndex(link)];
+    return new SlotSource(
+        slot.operations,
+        slot.terms[getField(link) + 1],
+        slot.terms[getField(link) + 2],
+        descending);
+  }
+
+  /** Returns the suffixes of the linked slot and of all older ones. */
+  SuffixRange getSuffixesThrough(int link) {
+    return slots[getSlotIndex(link)].cumulativeSuffixes;
+  }
+
+  SuffixRange getSuffixes(int link) {
+    return slots[getSlotIndex(link)].suffixes;
+  }
+
+  static int getSlotIndex(int link) {
+    return link >>> TERM_BITS;
+  }
+
+  private static int getField(int link) {
+    return FIELD_COUNT * (link & ((1 << TERM_BITS) - 1));
+  }
+
+  private int findLink(int firstLink, int hash, long tid) {
+    int link = firstLink;
+    while (link != NO_LINK) {
+      IndexedSlot slot = slots[getSlotIndex(link)];
+      if (slot.terms[getField(link)] == hash && slot.tid <= tid) {
+        break;
+      }
+      link = slot.terms[getField(link) + 3];
+    }
+    return link;
+  }
+
+  private static IndexedSlot indexSlot(
+      long tid, KeyOperations operations, SuffixRange earlierSuffixes) {
+    SuffixRange suffixes = SuffixRange.EMPTY;
     byte[] data = operations.data();
     int[] terms = new int[FIELD_COUNT * operations.getCount()];
     int size = 0;
@@ -130,10 +175,12 @@ final class TableContents {
     int termLength = 0;
     for (int index = 0; index < operations.getCount(); index++) {
       int offset = operations.getKeyOffset(index);
-      int length = Terms.findTermLength(data, offset, operations.getKeyLength(index));
+      int keyLength = operations.getKeyLength(index);
+      int length = Terms.findTermLength(data, offset, keyLength);
       if (length == 0) {
         continue;
       }
+      suffixes = suffixes.include(SuffixRange.readSuffix(data, offset, keyLength, length));
       if (length != termLength
           || TreeEntry.compareBytes(data, offset, length, data, termOffset, length) != 0) {
         termOffset = offset;
@@ -144,6 +191,11 @@ final class TableContents {
       }
       terms[size - FIELD_COUNT + 2] = index + 1;
     }
-    return size == terms.length ? terms : Arrays.copyOf(terms, size);
+    return new IndexedSlot(
+        tid,
+        operations,
+        size == terms.length ? terms : Arrays.copyOf(terms, size),
+        suffixes,
+        earlierSuffixes.include(suffixes));
   }
 }

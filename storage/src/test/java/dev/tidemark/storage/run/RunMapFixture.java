@@ -52,6 +52,9 @@ final class RunMapFixture {
   long nextOid = ROOT_OID + 1;
   long writtenBytes;
 
+  /** Whether every load needs the disk. */
+  volatile boolean isCold;
+
   private final long cacheBytes;
   private final Executor executor;
   private final ObjectStore store =
@@ -67,10 +70,11 @@ final class RunMapFixture {
 
         @Override
         public @Nullable Version loadIfResident(long oid, long snapshotTid) {
-          return null;
+          return isCold ? null : load(oid, snapshotTid);
         }
       };
   private RunEvaluator evaluator;
+  private int viewCount;
 
   RunMapFixture(int maxNodeBytes, long cacheBytes, Executor executor) {
     this.maxNodeBytes = maxNodeBytes;
@@ -119,8 +123,10 @@ final class RunMapFixture {
     return commit(MapWrite.Action.UPDATE, operations);
   }
 
+  /** Unless the store is cold, half of the views do not block, and so open one run at a time. */
   MapView viewMap(long tid) {
-    return Objects.requireNonNull(runs.findMap(ROOT_OID, tid, true, () -> {}));
+    return Objects.requireNonNull(
+        runs.findMap(ROOT_OID, tid, isCold || viewCount++ % 2 == 0, () -> {}));
   }
 
   RunRoot readRoot() {

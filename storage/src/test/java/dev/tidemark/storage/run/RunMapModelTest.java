@@ -52,6 +52,7 @@ final class RunMapModelTest {
     random = new Random(seed);
     RunMapFixture map =
         new RunMapFixture(seed % 3 == 2 ? 400 : 256, seed % 2 == 0 ? 1 << 20 : 8192, mergeThreads);
+    map.isCold = seed >= 4;
     NavigableMap<Long, NavigableMap<byte[], byte[]>> snapshots = new TreeMap<>();
     int maxLevel = 0;
     for (int step = 0; step < 1200; step++) {
