@@ -47,7 +47,7 @@ public enum HeapShare {
   NODE_CACHE(25, Long.MAX_VALUE);
 
   /** The rest is for the collector, and for the server's fixed structures. */
-  private static final int TOTAL_PERCENT = 89;
+  private static final int TOTAL_PERCENT = 90;
 
   private final int percent;
   private final long maxBytes;
