@@ -27,8 +27,8 @@ final class AdmissionPolicy {
   /** A level of retention is worth one repeated access of an object of this size. */
   private static final double BYTES_PER_RETENTION_LEVEL = 512;
 
-  /** The part of the kept records that may be retained ones, before a tolerance of a quarter. */
-  private static final double RETAINED_SHARE = 0.7;
+  /** The part of the kept records that may be retained ones, before the server's tolerance. */
+  private static final double RETAINED_SHARE = 0.85;
 
   /** Expanding twice as many bytes, of which compression saves half, takes as long as a miss. */
   private static final double EXPANDED_BYTES_PER_MISS = 32 << 10;

@@ -64,6 +64,7 @@ public sealed class Snapshot permits WritableSnapshot {
   private @Nullable FetchedPages fetchedPages;
   private boolean cacheAdmission = true;
   private boolean recordingReads = true;
+  private boolean uncachedMapQueried;
   private boolean closed;
 
   Snapshot(Session session, SnapshotPoint point) {
@@ -278,6 +279,7 @@ public sealed class Snapshot permits WritableSnapshot {
    */
   public final CompletableFuture<@Nullable TreeNode> fetchQuery(MapRead read, boolean isMapCached) {
     checkOpen();
+    uncachedMapQueried |= !isMapCached;
     return fetch(AddedReferences.NONE, 0, List.of(read), cacheAdmission && isMapCached)
         .thenApply(
             reply -> {
@@ -423,7 +425,8 @@ public sealed class Snapshot permits WritableSnapshot {
   }
 
   private void sampleRead(long oid, boolean missed, boolean inBatch) {
-    if (cacheAdmission) {
+    // No cache would save the transfer of an object that comes with each query of an uncached map.
+    if (cacheAdmission && !(uncachedMapQueried && findFetched(oid) != null)) {
       reads.addRead(oid, missed, inBatch);
     }
   }

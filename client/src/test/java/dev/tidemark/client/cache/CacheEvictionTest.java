@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Version;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,48 @@ class CacheEvictionTest {
 
       assertThat(countHits(cache, 0, 1500, DATA_BYTES)).isGreaterThan(1425);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {CAPACITY_BYTES, SMALL_MEMORY_BYTES})
+  void retainedObjectsStayUnreadUntilTheirRetentionEnds(int memoryBytes) {
+    try (ObjectCache cache = openCache(memoryBytes)) {
+      int retainedCount = (int) (cache.getRetentionBytes() / (DATA_BYTES + 40));
+      LongStream.range(0, retainedCount).forEach(cache::retainObject);
+      installRange(cache, 0, retainedCount, DATA_BYTES);
+
+      readEachTwice(cache, 100_000, 120_000);
+      assertThat(countCached(cache, retainedCount)).isGreaterThan(retainedCount * 99L / 100);
+
+      IntStream.range(0, 7).forEach(_ -> cache.ageRetention());
+      readEachTwice(cache, 200_000, 220_000);
+      assertThat(countCached(cache, retainedCount)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {CAPACITY_BYTES, SMALL_MEMORY_BYTES})
+  void moreRetainedObjectsThanFitDoNotKeepOutAWorkingSet(int memoryBytes) {
+    try (ObjectCache cache = openCache(memoryBytes)) {
+      LongStream.range(0, 6000).forEach(cache::retainObject);
+      installRange(cache, 0, 6000, DATA_BYTES);
+      for (int pass = 0; pass < 40; pass++) {
+        readThrough(cache, 100_000, 101_000);
+      }
+
+      assertThat(countHits(cache, 100_000, 101_000, DATA_BYTES)).isGreaterThan(950);
+    }
+  }
+
+  private static void readEachTwice(ObjectCache cache, long firstOid, long endOid) {
+    for (long oid = firstOid; oid < endOid; oid++) {
+      readThrough(cache, oid, oid + 1);
+      readThrough(cache, oid, oid + 1);
+    }
+  }
+
+  private static long countCached(ObjectCache cache, long endOid) {
+    return LongStream.range(0, endOid).filter(oid -> cache.contains(oid, 1)).count();
   }
 
   @ParameterizedTest

@@ -36,11 +36,11 @@ final class PushFeed {
     final int sizeBytes;
 
     /** For each group's index, the object's tier as a mask. */
-    final int[] tierBits;
+    final long[] tierBits;
 
     volatile @Nullable Node older;
 
-    Node(Version version, int sizeBytes, int[] tierBits, @Nullable Node older) {
+    Node(Version version, int sizeBytes, long[] tierBits, @Nullable Node older) {
       this.version = version;
       this.sizeBytes = sizeBytes;
       this.tierBits = tierBits;
@@ -115,11 +115,11 @@ final class PushFeed {
   }
 
   private void collectVersion(long tid, long oid, List<Selection> selections) {
-    int[] tierBits = null;
+    long[] tierBits = null;
     for (Selection selection : selections) {
-      int tierBit = selection.ranking().findTierBit(oid);
+      long tierBit = selection.ranking().findTierBit(oid);
       if (tierBit != 0) {
-        tierBits = tierBits == null ? new int[Rankings.MAX_GROUP_COUNT] : tierBits;
+        tierBits = tierBits == null ? new long[Rankings.MAX_GROUP_COUNT] : tierBits;
         tierBits[selection.groupIndex()] = tierBit;
       }
     }

@@ -13,8 +13,8 @@ import java.util.Arrays;
  * OID. One {@link Cursor} a tier therefore tells what a client lacks, in every later ranking too.
  */
 final class Ranking {
-  /** A higher tier has more reads per byte. A set of tiers is a mask of an {@code int}. */
-  static final int TIER_COUNT = Integer.SIZE;
+  /** A higher tier has more reads per byte. A set of tiers is a mask in a {@code long}. */
+  static final int TIER_COUNT = Long.SIZE;
 
   static final int NO_TIER = -1;
 
@@ -49,24 +49,25 @@ final class Ranking {
 
   private final long baseMillis;
   private final long[][] keys = new long[TIER_COUNT][];
-  private final Long2IntMap tierBitsByOid;
+  private final Long2IntMap tiersByOid;
 
   private Ranking(Builder builder) {
     baseMillis = builder.baseMillis;
-    tierBitsByOid =
+    tiersByOid =
         new Long2IntOpenHashMap(Arrays.stream(builder.keys).mapToInt(LongArrayList::size).sum());
     for (int tier = 0; tier < TIER_COUNT; tier++) {
       keys[tier] = builder.keys[tier].toLongArray();
       Arrays.sort(keys[tier]);
       for (long key : keys[tier]) {
-        tierBitsByOid.put(key & OID_MASK, 1 << tier);
+        tiersByOid.put(key & OID_MASK, tier);
       }
     }
   }
 
   /** Returns the tier of {@code oid} as a mask of one bit, or 0. */
-  int findTierBit(long oid) {
-    return tierBitsByOid.get(oid);
+  long findTierBit(long oid) {
+    int tier = tiersByOid.getOrDefault(oid, NO_TIER);
+    return tier == NO_TIER ? 0 : 1L << tier;
   }
 
   /** Moves the OIDs after {@code cursor} to {@code oids}, until that has {@code maxCount}. */
@@ -85,7 +86,7 @@ final class Ranking {
   }
 
   int getObjectCount() {
-    return tierBitsByOid.size();
+    return tiersByOid.size();
   }
 
   private static long createKey(long relativeMillis, long oid) {

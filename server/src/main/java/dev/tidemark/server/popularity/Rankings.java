@@ -95,7 +95,7 @@ final class Rankings {
       List<Reader> members = listMembers(group);
       group.rankObjects(nowMillis, elapsedSeconds, members.size(), minReadCount, sizes);
       entryCount += group.getEntryCount();
-      int tierMask = 0;
+      long tierMask = 0;
       for (Reader member : members) {
         member.selectTiers(group.tiers, elapsedSeconds);
         tierMask |= member.getTierMask();

@@ -20,7 +20,7 @@ final class Reader {
   private static final double MIN_RELATIVE_SHARE = 0.25;
 
   /** Hysteresis: a selected tier stays selected until it misses a limit by this factor. */
-  private static final double SELECTED_TOLERANCE = 1.25;
+  private static final double SELECTED_TOLERANCE = 1.15;
 
   final int id;
   final Subscription subscription;
@@ -42,7 +42,7 @@ final class Reader {
   private double sampledReadCount;
   private double totalReadCount;
 
-  private int tierMask;
+  private long tierMask;
 
   Reader(int id, Subscription subscription) {
     this.id = id;
@@ -78,7 +78,7 @@ final class Reader {
     tierReadCounts[tier]++;
   }
 
-  int getTierMask() {
+  long getTierMask() {
     return tierMask;
   }
 
@@ -95,7 +95,7 @@ final class Reader {
       rankedReadCount += tierReadCounts[tier];
       groupReadCount += tiers[tier].readCount;
     }
-    int previousMask = tierMask;
+    long previousMask = tierMask;
     tierMask = 0;
     if (rankedReadCount < MIN_RANKED_READ_COUNT || groupReadCount == 0) {
       return;
@@ -116,7 +116,7 @@ final class Reader {
       double maxWriteCount = (readCount * samplingFactor + PRIOR_READ_COUNT) * MAX_PUSHES_PER_READ;
       if (!isUnread(readCount, tiers[tier].readCount * readsPerGroupRead / tolerance)
           && tierWriteCounts[tier] <= maxWriteCount * tolerance) {
-        tierMask |= 1 << tier;
+        tierMask |= 1L << tier;
         selectedBytes += tiers[tier].sizeBytes;
       }
       rankedReadCount -= readCount;

@@ -39,10 +39,10 @@ final class ReaderGroup {
   /** The shortfall that proves a shift. By chance it has a probability of about 1 in 1,000. */
   private static final float MAX_READ_DEFICIT = 2.5f;
 
-  /** The top tier starts at a millionth of the reads per byte, so it holds 1.5 MB at most. */
-  private static final double TIER_OFFSET = 72;
+  /** The top tier starts at a millionth of the reads per byte, so it holds 1 MB at most. */
+  private static final double TIER_OFFSET = 143;
 
-  private static final double TIERS_PER_DOUBLING = 2;
+  private static final double TIERS_PER_DOUBLING = 4;
   private static final long REPEAT_MILLIS = 1000L * PopularOids.REPEAT_SECONDS;
 
   /** The totals of one tier's objects. */
@@ -174,7 +174,7 @@ final class ReaderGroup {
   }
 
   /** Returns the objects of the tiers in {@code tierMask}, and ends the round. */
-  Ranking createRanking(int tierMask, long nowMillis) {
+  Ranking createRanking(long tierMask, long nowMillis) {
     Ranking.Builder builder = new Ranking.Builder(nowMillis - REPEAT_MILLIS);
     if (tierMask != 0) {
       for (Entry entry : entries) {
@@ -228,7 +228,7 @@ final class ReaderGroup {
                 / Math.log(2);
     int previousTier = entry.tier;
     // Counts are noisy, and each crossing of a client's lowest tier costs it a preload.
-    if (!ranked || level >= previousTier + 1.5 || level < previousTier - 1) {
+    if (!ranked || level >= previousTier + 2 || level < previousTier - 2) {
       entry.tier = (byte) Math.clamp((long) level, 0, Ranking.TIER_COUNT - 1);
     }
     // The jitter spreads the repetitions of objects that became popular together.

@@ -1,7 +1,7 @@
 package dev.tidemark.server.popularity;
 
 /** The tiers in {@code tierMask} of one group's ranking. */
-record Selection(int groupIndex, Ranking ranking, int tierMask) {
+record Selection(int groupIndex, Ranking ranking, long tierMask) {
   boolean containsObject(long oid) {
     return (ranking.findTierBit(oid) & tierMask) != 0;
   }
