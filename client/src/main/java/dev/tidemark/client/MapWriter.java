@@ -43,4 +43,7 @@ public interface MapWriter extends MapReader {
 
   /** Returns the number of keys that this transaction writes. */
   int getWriteCount();
+
+  /** Returns the size of this transaction's operations. It may count a repeated put of a key. */
+  long getWriteBytes();
 }

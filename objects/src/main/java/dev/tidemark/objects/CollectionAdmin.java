@@ -120,9 +120,8 @@ public final class CollectionAdmin {
   }
 
   void finishBuilds(Predicate<String> isSelected) {
-    IndexBatches batches = new IndexBatches(collectionOid);
-    repeatUntilDone(batches::protectBatch);
-    repeatUntilDone(transaction -> batches.buildBatch(transaction, isSelected));
+    new IndexBuild(database, collectionOid, BatchWorkers.createForThisProcess())
+        .finishBuilds(isSelected);
     removeDroppedMaps();
   }
 

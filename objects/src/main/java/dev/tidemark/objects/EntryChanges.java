@@ -1,9 +1,11 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapWriter;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
@@ -76,16 +78,53 @@ final class EntryChanges {
       return;
     }
     long ownerOid = findOwnerOid(index, entry.key());
+    if (ownerOid == oid && isNewKey && index.state() == State.REBUILDING && !isRepair) {
+      ownerOid = findUnreachedOwnerOid(index, entry.key());
+    }
     if (ownerOid != oid) {
       String key = index.getDefinition().key().getKeyLayout().formatValue(entry.key());
       throw new UniqueViolationException(
           collection.stored.name(), index.name(), key, ownerOid, oid);
     }
-    if (isNewKey && index.state() == State.REBUILDING && !isRepair) {
-      throw new IncompleteIndexException(
-          "The unique index %s of the collection %s is being rebuilt, so it cannot tell whether a new key is free. Call rebuildIndexes, which also resumes an interrupted rebuild"
-              .formatted(index.name(), collection.stored.name()));
+  }
+
+  /**
+   * Like {@link #findOwnerOid}, for the members that the rebuild of {@code index} has not reached.
+   * One that takes the key meanwhile writes it in {@code index}, and so conflicts.
+   */
+  private long findUnreachedOwnerOid(StoredIndex index, byte[] key) {
+    List<StoredIndex> replacedIndexes = collection.stored.listReplacedIndexes(index.name());
+    if (replacedIndexes.isEmpty()) {
+      throw createRebuildException(index, "an earlier release or tokenizer wrote its entries");
     }
+    for (StoredIndex replaced : replacedIndexes) {
+      long ownerOid;
+      try {
+        ownerOid = findOwnerOid(replaced, key);
+      } catch (RefusedException refusal) {
+        throw refusal.getCode() == ErrorCode.DAMAGED_RECORD
+            ? createRebuildException(index, "its previous entries are damaged near that key")
+            : refusal;
+      }
+      if (ownerOid != oid && hasKey(index, ownerOid, key)) {
+        return ownerOid;
+      }
+    }
+    return oid;
+  }
+
+  private boolean hasKey(StoredIndex index, long memberOid, byte[] key) {
+    byte[] data = transaction.unwrap().loadVersion(memberOid).data();
+    return data != null
+        && MemberEntries.computeEntries(
+                index, memberOid, collection.createEvaluator(memberOid, data))
+            .containsEntryKey(key);
+  }
+
+  private IncompleteIndexException createRebuildException(StoredIndex index, String reason) {
+    return new IncompleteIndexException(
+        "The unique index %s of the collection %s is being rebuilt, and cannot tell whether a new key is free, because %s. Call rebuildIndexes, which also resumes an interrupted rebuild"
+            .formatted(index.name(), collection.stored.name(), reason));
   }
 
   /** Returns the member that has {@code key}, or this member if it is free. */

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.Priority;
 import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.KeyEvaluator.AbsentFieldException;
@@ -18,7 +19,8 @@ import java.util.function.Predicate;
 
 /**
  * The short transactions that protect old members, fill indexes and empty dropped ones. Each keeps
- * its progress in the database, and returns whether its work is done. One thread uses an instance.
+ * its progress in the database, and returns whether its work is done. One thread uses an instance,
+ * except for {@link #protectPrefix}. {@link IndexBuild} runs parallel rounds between them.
  */
 final class IndexBatches {
   private static final int MAX_BATCH_MEMBERS = 1024;
@@ -30,8 +32,15 @@ final class IndexBatches {
   /** Follows what the last batch could hold, so that the next loads few members in vain. */
   private int batchMemberCount = 16;
 
+  private boolean wasLastBatchFull;
+
   IndexBatches(long collectionOid) {
     this.collectionOid = collectionOid;
+  }
+
+  /** Returns false if the last batch reached the last member, or one at which the build stops. */
+  boolean wasLastBatchFull() {
+    return wasLastBatchFull;
   }
 
   /**
@@ -50,21 +59,53 @@ final class IndexBatches {
         loadBatch(
             transaction,
             new MemberMap(stored.previousMembers().getFirst()),
-            transaction.get(descriptor).nextOid());
+            getProtectedOid(transaction, stored));
     if (objects.isEmpty()) {
       new IndexLifecycle(transaction, collectionOid).finishProtection();
       storeProgress(transaction, descriptor, 0);
       return false;
     }
+    protectMembers(transaction, stored, objects);
+    storeProtectedOid(transaction, stored, objects.getLast().oid() + 1);
+    adaptBatchSize(objects.size());
+    return false;
+  }
+
+  /** Protects the first of {@code oids}, without storing progress, and returns their number. */
+  int protectPrefix(ObjectTransaction transaction, StoredCollection stored, long[] oids) {
+    if (!hasSameMemberMaps(transaction, stored)) {
+      return oids.length;
+    }
+    List<ObjectVersion> objects = transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
+    protectMembers(transaction, stored, objects);
+    return objects.size();
+  }
+
+  /** Returns the OID below which the members of the first previous map are protected. */
+  static long getProtectedOid(ObjectSnapshot snapshot, StoredCollection stored) {
+    return snapshot.get(stored.membersDescriptor().orElseThrow()).nextOid();
+  }
+
+  void storeProtectedOid(ObjectTransaction transaction, StoredCollection stored, long nextOid) {
+    if (hasSameMemberMaps(transaction, stored) && getProtectedOid(transaction, stored) < nextOid) {
+      storeProgress(transaction, stored.membersDescriptor().orElseThrow(), nextOid);
+    }
+  }
+
+  private boolean hasSameMemberMaps(ObjectTransaction transaction, StoredCollection expected) {
+    StoredCollection stored = readCollection(transaction).stored;
+    return stored.members().equals(expected.members())
+        && stored.previousMembers().equals(expected.previousMembers());
+  }
+
+  private void protectMembers(
+      ObjectTransaction transaction, StoredCollection stored, List<ObjectVersion> objects) {
     for (ObjectVersion object : objects) {
       if (new Membership(collectionOid).equals(ObjectHeader.findMembership(object))) {
         protectObject(transaction.unwrap(), object);
         stored.getMemberMap().addMember(transaction, object.oid());
       }
     }
-    storeProgress(transaction, descriptor, objects.getLast().oid() + 1);
-    adaptBatchSize(objects.size());
-    return false;
   }
 
   /**
@@ -75,15 +116,11 @@ final class IndexBatches {
   boolean buildBatch(ObjectTransaction transaction, Predicate<String> isSelected) {
     CollectionVersion collection = readCollection(transaction);
     collection.checkWritable();
-    List<StoredIndex> indexes =
-        collection.indexes.stream()
-            .filter(index -> index.isBeingBuilt() && isSelected.test(index.name()))
-            .toList();
+    List<StoredIndex> indexes = listUnfinishedIndexes(collection, isSelected);
     if (indexes.isEmpty()) {
       return true;
     }
-    long firstOid =
-        indexes.stream().mapToLong(index -> getNextOid(transaction, index)).min().orElseThrow();
+    long firstOid = findNextOid(transaction, indexes);
     List<ObjectVersion> members =
         loadBatch(transaction, collection.stored.getMemberMap(), firstOid);
     if (members.isEmpty()) {
@@ -91,14 +128,46 @@ final class IndexBatches {
       return true;
     }
     int indexedCount = indexMembers(transaction, collection, indexes, members);
-    long nextOid = members.get(indexedCount - 1).oid() + 1;
+    wasLastBatchFull &=
+        indexedCount == members.size() || transaction.getWriteCount() >= MAX_BATCH_KEYS;
+    storeNextOid(transaction, indexes, members.get(indexedCount - 1).oid() + 1);
+    adaptBatchSize(indexedCount);
+    return false;
+  }
+
+  /** Like {@link #buildBatch} for the first of {@code oids}, whose number it returns. */
+  static int indexPrefix(
+      ObjectTransaction transaction,
+      CollectionVersion collection,
+      List<StoredIndex> indexes,
+      long[] oids) {
+    return indexMembers(
+        transaction,
+        collection,
+        indexes,
+        transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids));
+  }
+
+  static List<StoredIndex> listUnfinishedIndexes(
+      CollectionVersion collection, Predicate<String> isSelected) {
+    return collection.indexes.stream()
+        .filter(index -> index.isBeingBuilt() && isSelected.test(index.name()))
+        .toList();
+  }
+
+  /** Returns the OID below which all of {@code indexes} have every member. */
+  static long findNextOid(ObjectSnapshot snapshot, List<StoredIndex> indexes) {
+    return indexes.stream().mapToLong(index -> getNextOid(snapshot, index)).min().orElseThrow();
+  }
+
+  /** Raises the progress of those of {@code indexes} that are still being built. */
+  void storeNextOid(ObjectTransaction transaction, List<StoredIndex> indexes, long nextOid) {
+    List<StoredIndex> currentIndexes = readCollection(transaction).indexes;
     for (StoredIndex index : indexes) {
-      if (getNextOid(transaction, index) < nextOid) {
+      if (currentIndexes.contains(index) && getNextOid(transaction, index) < nextOid) {
         storeProgress(transaction, index.descriptor().orElseThrow(), nextOid);
       }
     }
-    adaptBatchSize(indexedCount);
-    return false;
   }
 
   /** Removes the next entries of {@code dropped}, and finally its map. */
@@ -120,15 +189,25 @@ final class IndexBatches {
     return true;
   }
 
-  private CollectionVersion readCollection(ObjectTransaction transaction) {
+  /** Returns the definitions, on which the commit then depends. */
+  static CollectionVersion beginBatch(ObjectTransaction transaction, long collectionOid) {
     CollectionVersion collection = CollectionVersion.getVersion(transaction, collectionOid);
-    transaction.unwrap().checkCurrent(collectionOid).setCacheAdmission(false);
+    transaction
+        .unwrap()
+        .checkCurrent(collectionOid)
+        .setPriority(Priority.BATCH)
+        .setCacheAdmission(false);
     return collection;
+  }
+
+  private CollectionVersion readCollection(ObjectTransaction transaction) {
+    return beginBatch(transaction, collectionOid);
   }
 
   private List<ObjectVersion> loadBatch(
       ObjectTransaction transaction, MemberMap members, long firstOid) {
     long[] oids = members.listOids(transaction, firstOid, batchMemberCount);
+    wasLastBatchFull = oids.length == batchMemberCount;
     return transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
   }
 
@@ -217,8 +296,8 @@ final class IndexBatches {
     }
   }
 
-  private static long getNextOid(ObjectTransaction transaction, StoredIndex index) {
-    return transaction.get(index.descriptor().orElseThrow()).nextOid();
+  private static long getNextOid(ObjectSnapshot snapshot, StoredIndex index) {
+    return snapshot.get(index.descriptor().orElseThrow()).nextOid();
   }
 
   private static void storeProgress(

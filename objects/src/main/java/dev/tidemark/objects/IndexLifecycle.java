@@ -74,9 +74,14 @@ final class IndexLifecycle {
         IndexDefinition definition =
             index.definition().orElseGet(() -> getDeclaredDefinition(index, declarations));
         State state = index.state() == State.BUILDING ? State.BUILDING : State.REBUILDING;
+        boolean keepsKeysUnique =
+            definition.kind() == Index.Kind.UNIQUE
+                && !collection.isOutdated(index)
+                && (index.state() == State.COMPLETE
+                    || !stored.listReplacedIndexes(index.name()).isEmpty());
         stored =
-            stored
-                .changeState(index, State.DROPPING)
+            (keepsKeysUnique ? stored : stored.dropReplacedIndexes(index.name()))
+                .changeState(index, keepsKeysUnique ? State.REPLACED : State.DROPPING)
                 .addIndex(
                     createIndex(
                         transaction,
@@ -95,7 +100,8 @@ final class IndexLifecycle {
   boolean startDrop(String name) {
     StoredIndex index = collection.stored.findIndex(name);
     if (index != null) {
-      storeDefinitions(collection.stored.changeState(index, State.DROPPING));
+      storeDefinitions(
+          collection.stored.changeState(index, State.DROPPING).dropReplacedIndexes(name));
     }
     return collection.stored.indexes().stream().anyMatch(each -> each.name().equals(name));
   }
@@ -120,7 +126,7 @@ final class IndexLifecycle {
   void finishBuilds(List<StoredIndex> indexes) {
     StoredCollection stored = collection.stored;
     for (StoredIndex index : indexes) {
-      stored = stored.changeState(index, State.COMPLETE);
+      stored = stored.changeState(index, State.COMPLETE).dropReplacedIndexes(index.name());
     }
     storeDefinitions(stored);
   }

@@ -61,6 +61,37 @@ public final class IndexedCollection<T> {
   }
 
   /**
+   * Stores {@code values} as new members, in parallel transactions of a few megabytes, and returns
+   * their number. Each transaction has all index entries of its members, and yields to the commits
+   * of {@link dev.tidemark.client.Priority#NORMAL} priority. Call it outside any transaction.
+   *
+   * <p>It reads {@code values} as it goes, on one of its threads at a time. After an exception, any
+   * of the values that it has read may be members; {@link #insertAbsent} can resume such a load.
+   *
+   * @throws UniqueViolationException if a member or another value has the unique key of a value
+   */
+  public long insertAll(Stream<? extends T> values) {
+    return new BulkLoad<>(database, this, null)
+        .insertValues(values.iterator(), BatchWorkers.createForThisProcess());
+  }
+
+  /**
+   * Like {@link #insertAll}, but skips each value whose key in {@code uniqueIndex} a member has. So
+   * after any failure, any process can call it again with the same values. Of several values with
+   * one key, any one is inserted.
+   *
+   * @throws IllegalArgumentException if the index is not unique, or a value's key is null
+   */
+  public long insertAbsent(Index<T, ?, ?> uniqueIndex, Stream<? extends T> values) {
+    if (uniqueIndex.definition.kind() != Index.Kind.UNIQUE) {
+      throw new IllegalArgumentException(
+          "uniqueIndex must be unique, but %s is not".formatted(uniqueIndex.name));
+    }
+    return new BulkLoad<>(database, this, uniqueIndex)
+        .insertValues(values.iterator(), BatchWorkers.createForThisProcess());
+  }
+
+  /**
    * Makes an existing object a member, and returns false if it already is one. An object belongs to
    * at most one collection, until it or that collection is deleted.
    */

@@ -157,6 +157,12 @@ final class MemberEntries {
     return hashes.size();
   }
 
+  /** Returns about the size of its operations in a commit. */
+  long estimateSizeBytes() {
+    int valueBytes = Math.min(includedValue.length, MAX_INCLUDED_BYTES);
+    return keys.getSize() + (long) getCount() * (Long.BYTES + suffix.length + valueBytes);
+  }
+
   /** Returns whether one of the entries has {@code entryKey}. */
   boolean containsEntryKey(byte[] entryKey) {
     int end = entryKey.length - suffix.length;

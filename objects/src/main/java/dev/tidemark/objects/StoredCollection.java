@@ -36,6 +36,11 @@ record StoredCollection(
     /** Like {@link #BUILDING}, but it replaces an index whose unique keys must stay unique. */
     REBUILDING,
     COMPLETE,
+    /**
+     * A unique index that was exact when its rebuild started, and that nobody writes since. With
+     * the {@link #REBUILDING} index of its name, it has the key of every member.
+     */
+    REPLACED,
     /** Nobody uses it, and its entries are being removed. Another index may have its name. */
     DROPPING
   }
@@ -64,6 +69,10 @@ record StoredCollection(
       return state == State.BUILDING || state == State.REBUILDING;
     }
 
+    boolean isMaintained() {
+      return state != State.DROPPING && state != State.REPLACED;
+    }
+
     StoredIndex withState(State newState) {
       return new StoredIndex(name, root, cached, newState, descriptor, definition);
     }
@@ -79,12 +88,26 @@ record StoredCollection(
 
   /** Returns the indexes that writers maintain. */
   List<StoredIndex> listIndexes() {
-    return indexes.stream().filter(index -> index.state() != State.DROPPING).toList();
+    return indexes.stream().filter(StoredIndex::isMaintained).toList();
+  }
+
+  List<StoredIndex> listReplacedIndexes(String indexName) {
+    return indexes.stream()
+        .filter(index -> index.state() == State.REPLACED && index.name().equals(indexName))
+        .toList();
+  }
+
+  StoredCollection dropReplacedIndexes(String indexName) {
+    StoredCollection stored = this;
+    for (StoredIndex replaced : listReplacedIndexes(indexName)) {
+      stored = stored.changeState(replaced, State.DROPPING);
+    }
+    return stored;
   }
 
   @Nullable StoredIndex findIndex(String indexName) {
     for (StoredIndex index : indexes) {
-      if (index.state() != State.DROPPING && index.name().equals(indexName)) {
+      if (index.isMaintained() && index.name().equals(indexName)) {
         return index;
       }
     }

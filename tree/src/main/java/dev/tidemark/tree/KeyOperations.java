@@ -345,7 +345,7 @@ public record KeyOperations(byte[] data, int[] offsets) {
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is part of the format.
-  private static byte encodeKind(Kind kind) {
+  static byte encodeKind(Kind kind) {
     return (byte) kind.ordinal();
   }
 }

@@ -37,6 +37,9 @@ public final class MapChanges {
   private static final List<KeyRead> CONTRADICTORY_READS =
       List.of(new KeyRead(new byte[0], 0), new KeyRead(new byte[0], 1));
 
+  /** Bounds what repeated puts of one key can add to {@link #sizeBytes}. */
+  private static final int MAX_PUT_BUFFER_BYTES = 16 << 20;
+
   private final int maxNodeBytes;
   private final boolean uncached;
   private final NavigableMap<byte[], Operation> operations = new TreeMap<>(Arrays::compareUnsigned);
@@ -47,6 +50,10 @@ public final class MapChanges {
   private final ScannedEntries scannedEntries = new ScannedEntries();
   private Action action = Action.UPDATE;
   private long sizeBytes;
+
+  /** Holds all operations instead of {@link #operations}, until one is read or is no put. */
+  private @Nullable PutBuffer puts;
+
   private boolean hasFaultyRead;
 
   public MapChanges(int maxNodeBytes) {
@@ -77,11 +84,14 @@ public final class MapChanges {
   }
 
   public int getOperationCount() {
-    return operations.size();
+    // A sort for each call would take quadratic time.
+    return puts != null && !puts.needsSecondSort()
+        ? puts.sortOperations().getCount()
+        : getOperations().size();
   }
 
   public boolean hasWrites() {
-    return action != Action.UPDATE || !operations.isEmpty();
+    return action != Action.UPDATE || puts != null || !operations.isEmpty();
   }
 
   public boolean hasChecks() {
@@ -129,6 +139,7 @@ public final class MapChanges {
   /** Replaces the earlier operations with {@code newAction}, which writes every key. */
   public void reset(Action newAction) {
     action = action.isCreate() && newAction == Action.CLEAR ? action : newAction;
+    puts = null;
     operations.clear();
     sizeBytes = 0;
   }
@@ -143,7 +154,15 @@ public final class MapChanges {
   }
 
   public void put(TreeEntry entry) {
-    addOperation(new Operation(Kind.PUT, entry));
+    // Transactions write many keys of an uncached map, and rarely read them back.
+    if (uncached && operations.isEmpty() && sizeBytes < MAX_PUT_BUFFER_BYTES) {
+      NodeLimits.checkEntry(entry, maxNodeBytes);
+      puts = puts == null ? new PutBuffer() : puts;
+      puts.addEntry(entry);
+      sizeBytes = puts.getSizeBytes();
+    } else {
+      addOperation(new Operation(Kind.PUT, entry));
+    }
   }
 
   public void remove(byte[] key) {
@@ -157,7 +176,7 @@ public final class MapChanges {
   }
 
   void combineAddition(Operation addition) {
-    Operation earlier = operations.get(addition.entry().key());
+    Operation earlier = getOperations().get(addition.entry().key());
     addOperation(earlier == null ? addition : earlier.combineWith(addition));
   }
 
@@ -169,7 +188,7 @@ public final class MapChanges {
   /** Returns the entry that the transaction sees. It asks {@code storedEntries} only if needed. */
   public @Nullable TreeEntry findEntry(
       byte[] key, Function<byte[], @Nullable TreeEntry> storedEntries) {
-    Operation operation = operations.isEmpty() ? null : operations.get(key);
+    Operation operation = getOperations().isEmpty() ? null : getOperations().get(key);
     TreeEntry stored = null;
     if (showsStoredEntries() && (operation == null || operation.kind() == Kind.ADD)) {
       stored = storedEntries.apply(key);
@@ -207,8 +226,8 @@ public final class MapChanges {
     byte[] highKey = interval.highKey();
     Map.Entry<byte[], Operation> first =
         !descending
-            ? operations.ceilingEntry(interval.lowKey())
-            : highKey == null ? operations.lastEntry() : operations.lowerEntry(highKey);
+            ? getOperations().ceilingEntry(interval.lowKey())
+            : highKey == null ? getOperations().lastEntry() : getOperations().lowerEntry(highKey);
     return first != null && interval.contains(first.getKey()) ? first.getKey() : null;
   }
 
@@ -232,19 +251,22 @@ public final class MapChanges {
     List<KeyInterval> merged = mergeIntervals(intervals);
     return merged.isEmpty() && !hasWrites()
         ? null
-        : new MapWrite(
-            action, maxNodeBytes, KeyOperations.of(operations.values()), merged, listReads());
+        : new MapWrite(action, maxNodeBytes, encodeOperations(), merged, listReads());
   }
 
   /** Adds the OIDs in the entries that it puts, except those that the replaced entry had. */
   public void collectAddedReferences(LongSet targets) {
+    if (puts != null && storedReads.isEmpty()) {
+      puts.sortOperations().visitReferences(targets::add);
+      return;
+    }
     NavigableMap<byte[], TreeEntry> replaced = new TreeMap<>(Arrays::compareUnsigned);
     for (StoredRead read : showsStoredEntries() ? storedReads : List.<StoredRead>of()) {
-      if (read.entry() != null && operations.containsKey(read.key())) {
+      if (read.entry() != null && getOperations().containsKey(read.key())) {
         replaced.putIfAbsent(read.key(), read.entry());
       }
     }
-    for (Operation operation : operations.values()) {
+    for (Operation operation : getOperations().values()) {
       TreeEntry previous = replaced.isEmpty() ? null : replaced.get(operation.entry().key());
       for (long oid : operation.entry().referencedOids()) {
         if (previous == null
@@ -263,9 +285,9 @@ public final class MapChanges {
         reads.add(new KeyRead(read.key(), TreeEntry.computeChecksum(read.entry())));
       }
     }
-    if (showsStoredEntries() && !operations.isEmpty() && !cursors.isEmpty()) {
+    if (showsStoredEntries() && !cursors.isEmpty() && !getOperations().isEmpty()) {
       scannedEntries.collectReads(
-          operations.navigableKeySet(),
+          getOperations().navigableKeySet(),
           listScannedIntervals(),
           read -> {
             if (overwritesKey(read.key())) {
@@ -281,7 +303,7 @@ public final class MapChanges {
 
   /** Returns whether an operation replaces the stored entry of {@code key}. */
   private boolean overwritesKey(byte[] key) {
-    Operation operation = operations.get(key);
+    Operation operation = getOperations().get(key);
     return showsStoredEntries() && operation != null && operation.kind() != Kind.ADD;
   }
 
@@ -291,9 +313,26 @@ public final class MapChanges {
     return scannedIntervals;
   }
 
+  private KeyOperations encodeOperations() {
+    return puts != null ? puts.sortOperations() : KeyOperations.of(operations.values());
+  }
+
+  private NavigableMap<byte[], Operation> getOperations() {
+    if (puts != null) {
+      KeyOperations sorted = puts.sortOperations();
+      for (int index = 0; index < sorted.getCount(); index++) {
+        Operation operation = sorted.getOperation(index);
+        operations.put(operation.entry().key(), operation);
+      }
+      sizeBytes = sorted.data().length;
+      puts = null;
+    }
+    return operations;
+  }
+
   private void addOperation(Operation operation) {
     NodeLimits.checkEntry(operation.entry(), maxNodeBytes);
-    Operation replaced = operations.put(operation.entry().key(), operation);
+    Operation replaced = getOperations().put(operation.entry().key(), operation);
     sizeBytes += operation.entry().getSizeBytes();
     sizeBytes += replaced == null ? 1 : -replaced.entry().getSizeBytes();
   }
@@ -372,13 +411,13 @@ public final class MapChanges {
     }
 
     private @Nullable Operation findNextOperation() {
-      if (operations.isEmpty()) {
+      if (getOperations().isEmpty()) {
         return null;
       }
       byte[] key =
           findFirstWrittenKey(
               lastKey == null ? interval : interval.getRemainder(lastKey, descending), descending);
-      return key == null ? null : operations.get(key);
+      return key == null ? null : getOperations().get(key);
     }
 
     private int compareKeys(byte[] left, byte[] right) {

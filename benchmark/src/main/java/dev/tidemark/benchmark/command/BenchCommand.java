@@ -1,6 +1,7 @@
 package dev.tidemark.benchmark.command;
 
 import dev.tidemark.benchmark.publishing.AppendsCommand;
+import dev.tidemark.benchmark.publishing.BulkCommand;
 import dev.tidemark.benchmark.publishing.PublishingCommand;
 import dev.tidemark.benchmark.report.BenchmarkReport;
 import dev.tidemark.benchmark.scenario.AbsenceCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       PublishingCommand.class,
       AppendsCommand.class,
+      BulkCommand.class,
       ContentionCommand.class,
       BlobsCommand.class,
       GarbageCommand.class,

@@ -36,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExamplePublisherDriver implements PublishingDriver, FaultableClients {
   private static final long CACHE_BYTES = 16 << 20;
   private static final int CONNECT_CONCURRENCY = 64;
-  private static final int LOADER_COUNT = Math.min(16, Runtime.getRuntime().availableProcessors());
-  private static final int ARTICLES_PER_COMMIT = 100;
 
   private final Driver servers;
   private final AtomicReferenceArray<@Nullable Publisher> publishers;
@@ -52,36 +50,8 @@ public final class ExamplePublisherDriver implements PublishingDriver, Faultable
 
   @Override
   public void populate(Corpus corpus, Consumer<String> log) {
-    int articleCount = corpus.getInitialArticleCount();
     try (TidemarkClient client = openClient("loader")) {
-      Publisher publisher = Publisher.open(client);
-      authors =
-          publisher
-              .getDatabase()
-              .run(
-                  tx ->
-                      IntStream.range(0, Corpus.AUTHOR_COUNT)
-                          .mapToObj(index -> tx.create(new Author(Corpus.getAuthorName(index))))
-                          .toList());
-      Progress progress = new Progress("storing articles", articleCount, log);
-      ParallelTasks.runAll(
-          LOADER_COUNT,
-          Math.ceilDiv(articleCount, ARTICLES_PER_COMMIT),
-          (_, batchIndex) -> {
-            int first = batchIndex * ARTICLES_PER_COMMIT;
-            List<Article> articles =
-                IntStream.range(first, Math.min(articleCount, first + ARTICLES_PER_COMMIT))
-                    .mapToObj(number -> createArticle(corpus.createDraft(number)))
-                    .toList();
-            publisher
-                .getDatabase()
-                .run(
-                    tx -> {
-                      publisher.preloadSlugs(tx, articles.stream().map(Article::slug).toList());
-                      articles.forEach(article -> publisher.publish(tx, article));
-                    });
-            progress.advance(articles.size());
-          });
+      authors = loadCorpus(Publisher.open(client), corpus, log);
     }
     log.accept("connecting " + getSize() + " clients");
     ParallelTasks.runAll(
@@ -91,6 +61,27 @@ public final class ExamplePublisherDriver implements PublishingDriver, Faultable
           connectClient(slot);
           synchronizeClient(slot);
         });
+  }
+
+  /** Stores the authors and the initial articles, and returns the authors. */
+  static List<Ref<Author>> loadCorpus(Publisher publisher, Corpus corpus, Consumer<String> log) {
+    List<Ref<Author>> authors =
+        publisher
+            .getDatabase()
+            .run(
+                tx ->
+                    IntStream.range(0, Corpus.AUTHOR_COUNT)
+                        .mapToObj(index -> tx.create(new Author(Corpus.getAuthorName(index))))
+                        .toList());
+    Progress progress = new Progress("reading articles", corpus.getInitialArticleCount(), log);
+    publisher.importArticles(
+        IntStream.range(0, corpus.getInitialArticleCount())
+            .mapToObj(
+                number -> {
+                  progress.advance(1);
+                  return createArticle(corpus.createDraft(number), authors);
+                }));
+    return authors;
   }
 
   @Override
@@ -171,7 +162,7 @@ public final class ExamplePublisherDriver implements PublishingDriver, Faultable
 
   @Override
   public Commit publishArticle(int slot, Corpus.Draft draft) {
-    Article article = createArticle(draft);
+    Article article = createArticle(draft, authors);
     return runWrite(
         slot,
         (publisher, tx) -> {
@@ -221,7 +212,7 @@ public final class ExamplePublisherDriver implements PublishingDriver, Faultable
         });
   }
 
-  private Article createArticle(Corpus.Draft draft) {
+  private static Article createArticle(Corpus.Draft draft, List<Ref<Author>> authors) {
     return new Article(
         draft.slug(),
         draft.section(),

@@ -142,6 +142,13 @@ final class BufferedMapWriter extends SnapshotMapReader implements MapWriter {
     }
   }
 
+  @Override
+  public long getWriteBytes() {
+    try (var _ = transaction.enterCall()) {
+      return changes.getSizeBytes();
+    }
+  }
+
   private void resetMap(Action action) {
     try (var _ = transaction.enterCall()) {
       prepareWrite().verifyScans(stored::openServerCursor);

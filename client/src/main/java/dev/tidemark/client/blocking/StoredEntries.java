@@ -197,7 +197,8 @@ final class StoredEntries {
 
   /** Makes the lookups of {@code keys} that follow need no round trip. */
   void loadKeys(List<byte[]> keys) {
-    if (handle.uncached()) {
+    // Leaves that enter no cache would be loaded again by the lookups.
+    if (handle.uncached() || !transaction.isCacheAdmissionEnabled()) {
       rememberKeys(keys);
       return;
     }

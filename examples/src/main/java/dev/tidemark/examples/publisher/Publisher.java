@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A news site's operations. It is thread-safe, and each runs in the caller's transaction. */
 public final class Publisher {
@@ -75,10 +76,12 @@ public final class Publisher {
     return articles.insert(tx, article);
   }
 
-  /** Looks up {@code slugs} together, which saves a batch of publications a round trip each. */
-  public Publisher preloadSlugs(ObjectSnapshot snapshot, Collection<String> slugs) {
-    articles.preload(snapshot, BY_SLUG, slugs);
-    return this;
+  /**
+   * Stores and indexes an archive, in transactions of its own, and returns the number of new
+   * articles. It skips those whose slug is in use, so a second call resumes a failed one.
+   */
+  public long importArticles(Stream<Article> archive) {
+    return articles.insertAbsent(BY_SLUG, archive);
   }
 
   /** Changes an article's body. The commit writes the words that appear or disappear. */

@@ -107,12 +107,8 @@ public final class NodeCachingStore extends ForwardingObjectStore {
    * @param blocking whether to wait for the disk instead of throwing a {@link NotResidentException}
    */
   public void readRequiredNodes(long tid, long rootOid, MapWrite write, boolean blocking) {
-    if (blocking && write.action() == MapWrite.Action.UPDATE) {
-      readRequiredNodes(tid, Map.of(rootOid, write));
-    } else {
-      RequiredNodes.readNodes(
-          oid -> readNode(oid, tid, blocking), oid -> isDecoded(oid, tid), rootOid, write);
-    }
+    RequiredNodes.readNodes(
+        oid -> readNode(oid, tid, blocking), oid -> isDecoded(oid, tid), rootOid, write);
   }
 
   /**

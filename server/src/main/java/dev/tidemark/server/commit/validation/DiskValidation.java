@@ -9,10 +9,13 @@ import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.MapWrite;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,7 @@ final class DiskValidation {
   }
 
   private @Nullable PrimaryReply findMapRejection() {
+    readUpdatedNodes();
     for (MapFootprint map : footprint.maps()) {
       if (map.write().action().isCreate()) {
         continue;
@@ -97,6 +101,17 @@ final class DiskValidation {
       validation.readRequiredNodes();
     }
     return CheckedRoots.findRejection(vote, context, belowKeyFloor);
+  }
+
+  /** It comes first, because the other checks of a tree read those nodes one at a time (M10). */
+  private void readUpdatedNodes() {
+    Map<Long, MapWrite> writes = new LinkedHashMap<>();
+    for (MapFootprint map : footprint.maps()) {
+      if (!store.getRuns().isRunMap(map.rootOid())) {
+        writes.put(map.rootOid(), map.write());
+      }
+    }
+    store.readRequiredNodes(context.state().get().getLastTid(), writes);
   }
 
   /** Searches the commits between the snapshot and the floor for a reference that they added. */

@@ -37,7 +37,10 @@ final class StoredTreeValidation implements StoredMapValidation {
 
   @Override
   public void readRequiredNodes() {
-    store.readRequiredNodes(publishedTid, map.rootOid(), write, /* blocking= */ true);
+    // DiskValidation has read those of the key operations, together with the other trees'.
+    if (write.action() != MapWrite.Action.UPDATE) {
+      store.readRequiredNodes(publishedTid, map.rootOid(), write, /* blocking= */ true);
+    }
   }
 
   /**

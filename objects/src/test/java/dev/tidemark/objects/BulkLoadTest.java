@@ -1,0 +1,105 @@
+package dev.tidemark.objects;
+
+import static dev.tidemark.objects.BulkFixture.BY_SECTION;
+import static dev.tidemark.objects.BulkFixture.BY_SLUG;
+import static dev.tidemark.objects.BulkFixture.BY_WORD;
+import static dev.tidemark.objects.BulkFixture.assertIndexesMatch;
+import static dev.tidemark.objects.BulkFixture.createStory;
+import static dev.tidemark.objects.BulkFixture.streamStories;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.objects.BulkFixture.Story;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BulkLoadTest {
+  @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
+
+  private final ObjectDatabase database = SERVER.openDatabase(Story.class);
+  private final IndexedCollection<Story> stories =
+      database.openCollection(
+          UUID.randomUUID().toString(), Story.class, BY_SLUG, BY_SECTION, BY_WORD);
+
+  @Test
+  void insertsEveryValueWithFewRequests() {
+    long requestCount = database.getClient().getStatistics().readRequestCount();
+
+    assertThat(stories.insertAll(streamStories(10_000))).isEqualTo(10_000);
+
+    assertThat(database.getClient().getStatistics().readRequestCount() - requestCount)
+        .isLessThan(200);
+    assertIndexesMatch(stories, 10_000);
+    assertThat(stories.insertAll(Stream.empty())).isZero();
+  }
+
+  @Test
+  void insertAbsentResumesAfterAFailureOfTheSource() {
+    Stream<Story> failing =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                number -> {
+                  if (number == 2000) {
+                    throw new IllegalStateException("The archive is truncated");
+                  }
+                  return createStory(number);
+                });
+    assertThatThrownBy(() -> stories.insertAll(failing)).hasMessage("The archive is truncated");
+    long savedCount = stories.admin.checkIndexes().memberCount();
+    assertThat(savedCount).isBetween(1L, 2000L);
+    assertIndexesMatch(stories, savedCount);
+
+    assertThat(stories.insertAbsent(BY_SLUG, streamStories(3000))).isEqualTo(3000 - savedCount);
+
+    assertIndexesMatch(stories, 3000);
+  }
+
+  @Test
+  void aRepeatedKeyIsRefusedOrSkipped() {
+    assertThatThrownBy(() -> stories.insertAll(streamRepeatedStories()))
+        .isInstanceOf(UniqueViolationException.class);
+    long savedCount = stories.admin.checkIndexes().memberCount();
+
+    assertThat(stories.insertAbsent(BY_SLUG, streamRepeatedStories())).isEqualTo(50 - savedCount);
+
+    assertIndexesMatch(stories, 50);
+  }
+
+  @Test
+  void largeValuesAfterSmallOnesAreDividedAmongCommits() {
+    String largeBody = "all a b" + " ".repeat(1 << 20);
+    Stream<Story> large =
+        IntStream.range(0, 16).mapToObj(number -> new Story("large" + number, 0, largeBody));
+
+    new BulkLoad<>(database, stories, null)
+        .insertValues(Stream.concat(streamStories(16), large).iterator(), new BatchWorkers(1));
+
+    assertIndexesMatch(stories, 32);
+    long commitCount =
+        database.read(
+            tx ->
+                stories.select(tx, BY_SLUG).startingWith("large").listMembers().stream()
+                    .mapToLong(member -> tx.unwrap().getStartTid(member.reference().oid()))
+                    .distinct()
+                    .count());
+    assertThat(commitCount).isEqualTo(4);
+  }
+
+  @Test
+  void badArgumentsAreNamed() {
+    assertThatThrownBy(() -> stories.insertAbsent(BY_SECTION, streamStories(1)))
+        .hasMessageContaining("bySection is not");
+    assertThatThrownBy(() -> stories.insertAbsent(BY_SLUG, Stream.of(new Story(null, 0, ""))))
+        .hasMessageContaining("null key in the index bySlug");
+    assertThatThrownBy(() -> stories.insertAll(Stream.of(new Story("s".repeat(600), 0, ""))))
+        .hasMessageContainingAll("bySlug", "the limit is");
+    assertIndexesMatch(stories, 0);
+  }
+
+  private static Stream<Story> streamRepeatedStories() {
+    return IntStream.range(0, 500).mapToObj(number -> createStory(number % 50));
+  }
+}
