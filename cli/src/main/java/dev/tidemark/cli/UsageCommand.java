@@ -96,7 +96,10 @@ final class UsageCommand implements Callable<Integer> {
       oid = page.nextOid();
     }
     ServerStatus status = ServerStatus.fetch(server);
-    long currentBytes = spacesByType.values().stream().mapToLong(Space::sizeBytes).sum();
+    // The index rounds each size up.
+    long currentBytes =
+        Math.min(
+            status.storeBytes(), spacesByType.values().stream().mapToLong(Space::sizeBytes).sum());
     return new Usage(
         status.storeBytes(),
         currentBytes,

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
  * One application thread, which runs random transactions one after another. After healing it must
  * resolve its unknown outcomes, save one more commit and read every object.
  */
-final class Application {
+final class Application implements Workload {
   private final Simulator simulator;
   private final SeededRandom random;
   private final SimulatedCluster cluster;
@@ -65,7 +65,8 @@ final class Application {
             || !simulator.scenario.faults().contains(Fault.REPLACE_HISTORY);
   }
 
-  void start() {
+  @Override
+  public void start() {
     if (stopped || finished) {
       return;
     }
@@ -88,17 +89,20 @@ final class Application {
                 thread);
   }
 
-  void stop() {
+  @Override
+  public void stop() {
     stopped = true;
     finished = false;
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return finished;
   }
 
   /** Reads the cache at the instant of an invalidation, as a listener or another thread could. */
-  void probeCache() {
+  @Override
+  public void probeCache() {
     if (stopped || !monitor.mayServe() || !random.isHit(0.3)) {
       return;
     }

@@ -39,6 +39,9 @@ final class Attempt {
 
   boolean reportedNotSaved;
 
+  /** Whether its empty reference lists are marked as complete. */
+  boolean statesReferences;
+
   /** The OID that this attempt creates, or -1. Only after a rollback can it already exist. */
   long createdOid = -1;
 
@@ -56,7 +59,8 @@ final class Attempt {
     ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + paddingBytes);
     return Envelope.encode(
         data.putInt(id).putLong(oid).array(),
-        getReferences(oid).stream().mapToLong(Long::longValue).toArray());
+        getReferences(oid).stream().mapToLong(Long::longValue).toArray(),
+        statesReferences);
   }
 
   List<Long> getReferences(long oid) {

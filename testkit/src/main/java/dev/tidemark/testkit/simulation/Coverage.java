@@ -76,5 +76,10 @@ public enum Coverage {
   SICK_SERVER,
   DEGRADED_SERVER,
   STORE_MAINTENANCE,
-  LOST_UNSYNCED_COMMIT
+  LOST_UNSYNCED_COMMIT,
+  RETIRED_GARBAGE,
+  REFUSED_USE_OF_GARBAGE,
+  UNDO_BESIDE_COLLECTION,
+  /** An election lay between a retirement and the end of its sweep. */
+  RESUMED_SWEEP
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class ObservedStore extends ForwardingObjectStore {
   private final Simulator simulator;
   private final TrueHistory history;
+  private final long openedTid;
 
   ObservedStore(Simulator simulator, ObjectStore store, TrueHistory history) {
     super(store);
     this.simulator = simulator;
     this.history = history;
+    openedTid = history.getLastTid();
   }
 
   @Override
@@ -32,9 +35,22 @@ final class ObservedStore extends ForwardingObjectStore {
         .patches()
         .forEach(patch -> writes.add(new Put(patch.oid(), patch.createEnvelope(store))));
     writes.sort(Comparator.comparingLong(WholeVersion::oid));
+    if (changes.record().getLabel().equals(GarbageOptions.LABEL)) {
+      history.recordCollectorCommit(tid, writes);
+      store.apply(changes);
+      return;
+    }
     List<Long> nodeOids = history.recordCommit(tid, writes);
     store.apply(changes);
     history.maps.checkNodes(tid, nodeOids.stream().map(oid -> store.load(oid, tid)).toList());
+  }
+
+  @Override
+  public long getCurrentTid(long oid) {
+    long tid = store.getCurrentTid(oid);
+    return simulator.retiredSetLossPlanted && GarbageOracle.isRetiredSet(oid) && tid <= openedTid
+        ? 0
+        : tid;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param retentionShort whether history, changes and outcomes expire within the run
  * @param slowProbability how often a message or task takes much longer than usual
+ * @param collectsGarbage whether the clients run a {@link GraphWorkload}
  * @param wallClockFrozen makes TIDs consecutive, so that diverged histories reuse them
  */
 record Scenario(
@@ -33,9 +34,9 @@ record Scenario(
     double preemptionProbability,
     double diskLoadProbability,
     boolean wallClockFrozen,
-    long retainedLogBytes) {
-
-  static Scenario create(SeededRandom random) {
+    long retainedLogBytes,
+    boolean collectsGarbage) {
+  static Scenario create(SeededRandom random, boolean collectsGarbage) {
     List<Fault> commonFaults =
         List.copyOf(
             EnumSet.complementOf(EnumSet.of(Fault.LOSE_DATA_AND_PARTITION, Fault.MOVE_SERVER)));
@@ -64,6 +65,10 @@ record Scenario(
         }
       }
     }
+    if (collectsGarbage) {
+      faults.remove(Fault.REPLACE_HISTORY);
+      faults.add(Fault.CRASH_SERVER);
+    }
     long meanThinkMillis =
         kind == RunKind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
     return new Scenario(
@@ -84,7 +89,8 @@ record Scenario(
         random.choose(0.0, 0.1, 0.5),
         random.choose(0.0, 0.3, 1.0),
         random.isHit(0.3),
-        random.choose(0, 1 << 20));
+        random.choose(0, 1 << 20),
+        collectsGarbage);
   }
 
   /** Returns whether so many disks may be full that commits are refused. */

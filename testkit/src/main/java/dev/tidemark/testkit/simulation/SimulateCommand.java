@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,6 +63,9 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--kind",
       description = "Skip the seeds of other kinds: faults, membership or sick_minority.")
   private @Nullable RunKind kind;
+
+  @Option(names = "--gc", description = "Edit a graph, undo commits and collect its garbage.")
+  private boolean collectsGarbage;
 
   @Option(names = "--threads", description = "Parallel runs. Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
@@ -124,7 +128,13 @@ public final class SimulateCommand implements Callable<Integer> {
       if (index >= maxRunCount) {
         return;
       }
-      addResult(Simulation.run(takeNextSeed(firstSeed), trace ? errors::println : null), errors);
+      long nextSeed = takeNextSeed(firstSeed);
+      Consumer<String> traceLines = trace ? errors::println : null;
+      addResult(
+          collectsGarbage
+              ? Simulation.runWithCollection(nextSeed, traceLines)
+              : Simulation.run(nextSeed, traceLines),
+          errors);
     }
   }
 

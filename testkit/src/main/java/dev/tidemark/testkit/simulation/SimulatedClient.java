@@ -30,7 +30,7 @@ final class SimulatedClient {
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final CacheLimits limits;
-  private final List<Application> applications = new ArrayList<>();
+  private final List<Workload> applications = new ArrayList<>();
   private MemoryCacheFiles files = new MemoryCacheFiles();
   private @Nullable Incarnation incarnation;
 
@@ -71,9 +71,12 @@ final class SimulatedClient {
     incarnation = started;
     applications.clear();
     while (applications.size() < simulator.scenario.workersPerClient()) {
-      applications.add(new Application(simulator, cluster, this, started));
+      applications.add(
+          simulator.scenario.collectsGarbage()
+              ? new GraphWorkload(simulator, cluster, started)
+              : new Application(simulator, cluster, this, started));
     }
-    applications.forEach(Application::start);
+    applications.forEach(Workload::start);
     monitor.setInvalidationListener(applications.getFirst()::probeCache);
   }
 
@@ -97,7 +100,7 @@ final class SimulatedClient {
     if (closing == null) {
       return;
     }
-    applications.forEach(Application::stop);
+    applications.forEach(Workload::stop);
     Runnable exit =
         () -> {
           if (closing.process().isAlive()) {
@@ -125,7 +128,7 @@ final class SimulatedClient {
 
   /** Returns whether every application has saved a commit and read everything since healing. */
   boolean isFinished() {
-    return incarnation != null && applications.stream().allMatch(Application::isFinished);
+    return incarnation != null && applications.stream().allMatch(Workload::isFinished);
   }
 
   private void countStatistics(Incarnation ended) {

@@ -24,20 +24,22 @@ public final class Simulation {
    */
   public record Result(
       long seed,
+      boolean collectsGarbage,
       @Nullable AssertionError violation,
       long eventCount,
       Map<Coverage, Long> coverage) {
     /** Describes the violation and the command that replays it. */
     public String describeViolation() {
-      return "%s%nReplay: bin/tidemark simulate --seed %s --trace"
-          .formatted(Objects.requireNonNull(violation).getMessage(), seed);
+      return "%s%nReplay: bin/tidemark simulate --seed %s%s --trace"
+          .formatted(
+              Objects.requireNonNull(violation).getMessage(), seed, collectsGarbage ? " --gc" : "");
     }
   }
 
   private Simulation() {}
 
   public static RunKind getKind(long seed) {
-    return Scenario.create(new SeededRandom(seed)).kind();
+    return Scenario.create(new SeededRandom(seed), false).kind();
   }
 
   /**
@@ -45,6 +47,17 @@ public final class Simulation {
    */
   public static Result run(long seed, @Nullable Consumer<String> trace) {
     return run(seed, new Simulator(seed, trace));
+  }
+
+  /** Like {@link #run(long, Consumer)}, with a {@link GraphWorkload} in each client. */
+  public static Result runWithCollection(long seed, @Nullable Consumer<String> trace) {
+    return run(seed, new Simulator(seed, /* collectsGarbage= */ true, trace));
+  }
+
+  static Result runWithPlantedRetiredSetLoss(long seed) {
+    Simulator simulator = new Simulator(seed, /* collectsGarbage= */ true, null);
+    simulator.retiredSetLossPlanted = true;
+    return run(seed, simulator);
   }
 
   /** Runs {@code seed} with a {@link DeadlockingSink}. */
@@ -117,7 +130,12 @@ public final class Simulation {
     for (Coverage situation : Coverage.values()) {
       coverage.put(situation, simulator.getCount(situation));
     }
-    return new Result(seed, simulator.getViolation(), simulator.getEventCount(), coverage);
+    return new Result(
+        seed,
+        simulator.scenario.collectsGarbage(),
+        simulator.getViolation(),
+        simulator.getEventCount(),
+        coverage);
   }
 
   private static void awaitProgress(

@@ -37,6 +37,9 @@ final class Simulator {
   /** Whether uploads go through a {@link DeadlockingSink}. */
   boolean deadlockPlanted;
 
+  /** Whether a new primary overlooks the retired set, as if that were not replicated. */
+  boolean retiredSetLossPlanted;
+
   /** A planted defect: clients install each push as if no invalidation had overtaken it. */
   boolean pushTidIgnored;
 
@@ -55,8 +58,12 @@ final class Simulator {
   private @Nullable AssertionError violation;
 
   Simulator(long seed, @Nullable Consumer<String> trace) {
+    this(seed, /* collectsGarbage= */ false, trace);
+  }
+
+  Simulator(long seed, boolean collectsGarbage, @Nullable Consumer<String> trace) {
     this.random = new SeededRandom(seed);
-    this.scenario = Scenario.create(random);
+    this.scenario = Scenario.create(random, collectsGarbage);
     this.trace = trace;
   }
 

@@ -31,6 +31,7 @@ final class TrueHistory {
   private record Commit(Attempt attempt, long savedNanos) {}
 
   final MapHistory maps;
+  final GarbageOracle garbage;
 
   private final Simulator simulator;
   private final List<Attempt> attempts;
@@ -52,6 +53,7 @@ final class TrueHistory {
     this.attempts = attempts;
     this.forkTid = forkTid;
     this.maps = new MapHistory(simulator);
+    this.garbage = new GarbageOracle(simulator, this);
   }
 
   /** Returns a history with the commits up to {@code lastKeptTid}. */
@@ -85,6 +87,15 @@ final class TrueHistory {
       }
     }
     return 0;
+  }
+
+  @Nullable Attempt findAttempt(long tid) {
+    Commit commit = commits.get(tid);
+    return commit == null ? null : commit.attempt();
+  }
+
+  List<Attempt> listAttemptsAfter(long tid) {
+    return commits.tailMap(tid, false).values().stream().map(Commit::attempt).toList();
   }
 
   long getLastTid() {
@@ -163,7 +174,7 @@ final class TrueHistory {
   }
 
   private Stream<Attempt> streamLaterAttempts(Attempt attempt) {
-    return commits.tailMap(attempt.snapshotTid, false).values().stream().map(Commit::attempt);
+    return listAttemptsAfter(attempt.snapshotTid).stream();
   }
 
   /** A reference that only moves between the attempt's objects is not added. */
@@ -234,6 +245,17 @@ final class TrueHistory {
     return nodeOids;
   }
 
+  /** Records a commit of the garbage collector as an attempt that creates no object. */
+  void recordCollectorCommit(long tid, List<WholeVersion> versions) {
+    if (!commits.containsKey(tid)) {
+      Attempt attempt = createAttempt(tid - 1);
+      versions.forEach(write -> attempt.writes.put(write.oid(), expandEnvelope(write.envelope())));
+      simulator.trace(() -> "the collector's " + attempt + " is saved at " + tid);
+      garbage.checkCollectorCommit(tid, attempt);
+      addCommit(tid, new Commit(attempt, simulator.getNanos()));
+    }
+  }
+
   private static boolean isAttemptEnvelope(byte @Nullable [] envelope) {
     return envelope != null
         && Envelope.getKind(envelope).isObject()
@@ -254,6 +276,7 @@ final class TrueHistory {
       return;
     }
     simulator.trace(() -> attempt + " is saved at " + tid);
+    garbage.checkApplicationCommit(tid, attempt);
     String violation = findViolation(tid, attempt);
     if (violation != null) {
       simulator.reportViolation(violation + ": " + attempt + " at TID " + tid);

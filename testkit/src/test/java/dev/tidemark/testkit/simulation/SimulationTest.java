@@ -25,9 +25,43 @@ class SimulationTest {
   /** Any change reshuffles the runs, and the rarest situation occurs in about one of 200. */
   private static final int MAX_SEED_COUNT = 5 * SEED_COUNT;
 
+  private static final int COLLECTION_SEED_COUNT = 80;
+  private static final EnumSet<Coverage> COLLECTION_COVERAGE =
+      EnumSet.of(
+          Coverage.RETIRED_GARBAGE,
+          Coverage.REFUSED_USE_OF_GARBAGE,
+          Coverage.UNDO_BESIDE_COLLECTION,
+          Coverage.RESUMED_SWEEP);
+
+  @Test
+  void collectionRetiresExactlyTheGarbage() {
+    Set<Coverage> missing = EnumSet.copyOf(COLLECTION_COVERAGE);
+    for (int firstSeed = 0;
+        firstSeed < SEED_COUNT && !missing.isEmpty();
+        firstSeed += COLLECTION_SEED_COUNT) {
+      checkResults(
+          LongStream.range(firstSeed, firstSeed + COLLECTION_SEED_COUNT)
+              .parallel()
+              .mapToObj(seed -> Simulation.runWithCollection(seed, null))
+              .toList(),
+          missing);
+    }
+    assertThat(missing).isEmpty();
+  }
+
+  @Test
+  void plantedLossOfTheRetiredSetIsFound() {
+    Optional<AssertionError> violation =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> Simulation.runWithPlantedRetiredSetLoss(seed).violation())
+            .filter(Objects::nonNull)
+            .findFirst();
+    assertThat(violation.orElseThrow()).hasMessageMatching("G[23]: .*");
+  }
+
   @Test
   void fixedSeedsKeepEveryPromiseAndMeetEverySituation() {
-    Set<Coverage> missing = EnumSet.allOf(Coverage.class);
+    Set<Coverage> missing = EnumSet.complementOf(COLLECTION_COVERAGE);
     for (int seed = 0; seed < MAX_SEED_COUNT && !missing.isEmpty(); seed += SEED_COUNT) {
       runSeeds(seed, missing);
     }
@@ -41,7 +75,10 @@ class SimulationTest {
             .parallel()
             .mapToObj(seed -> Simulation.run(seed, null))
             .toList();
+    checkResults(results, missing);
+  }
 
+  private static void checkResults(List<Simulation.Result> results, Set<Coverage> missing) {
     for (Simulation.Result result : results) {
       if (result.violation() != null) {
         throw new AssertionError(result.describeViolation(), result.violation());
