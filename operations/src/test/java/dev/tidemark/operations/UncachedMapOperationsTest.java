@@ -37,13 +37,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Invalidations omit the nodes of an uncached map, and no copy of the data may depend on them. */
+@ParameterizedClass(name = "storedAsRuns={0}")
+@ValueSource(booleans = {false, true})
 class UncachedMapOperationsTest {
   private static final int KEY_COUNT = 3000;
 
+  @Parameter boolean storedAsRuns;
   @TempDir Path directory;
   private final Random random = new Random(1);
   private final NavigableSet<Integer> keys = new TreeSet<>();
@@ -56,7 +61,7 @@ class UncachedMapOperationsTest {
   void createMap() {
     server = EmbeddedServer.start(directory.resolve("cluster"), Map.of());
     client = server.createClientBuilder().connect();
-    handle = client.run(tx -> tx.createUncachedMap(256));
+    handle = client.run(this::createUncachedMap);
     toggleKeys(client, 1500);
   }
 
@@ -102,7 +107,7 @@ class UncachedMapOperationsTest {
   @ValueSource(booleans = {false, true})
   void importedMapKeepsItsKindAfterAWriteThroughAWrongHandle(boolean uncached) {
     keys.clear();
-    handle = client.run(tx -> uncached ? tx.createUncachedMap(256) : tx.createMap(256));
+    handle = client.run(tx -> uncached ? createUncachedMap(tx) : tx.createMap(256));
     toggleKeys(client, 300);
     runExport();
     MapHandle wrongHandle = new MapHandle(handle.rootOid(), 256, !uncached);
@@ -134,6 +139,14 @@ class UncachedMapOperationsTest {
 
     runExport();
     importAndCheckExport();
+  }
+
+  private MapHandle createUncachedMap(Transaction tx) {
+    MapHandle created = tx.createUncachedMap(256);
+    if (storedAsRuns) {
+      tx.openMap(created, NodeCache.NONE).storeAsRuns();
+    }
+    return created;
   }
 
   private Path getExport() {
@@ -172,6 +185,9 @@ class UncachedMapOperationsTest {
     EntryCursor cursor = map.openCursor(KeyInterval.ALL, false);
     for (TreeEntry entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
       storedKeys.add(ByteBuffer.wrap(entry.key()).getInt());
+    }
+    if (storedAsRuns && handle.uncached()) {
+      return storedKeys;
     }
     List<Integer> leafSizes = new ArrayList<>();
     map.checkStructure((_, node) -> leafSizes.add(node.isLeaf() ? node.getEntryCount() : 0));

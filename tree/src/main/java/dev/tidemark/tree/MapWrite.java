@@ -43,7 +43,9 @@ public record MapWrite(
     /** Makes the object the root of an empty map, which stores {@code maxNodeBytes}. */
     CREATE,
     /** Like {@link #CREATE}, for an uncached map that is stored as sorted runs (M9). */
-    CREATE_RUN_MAP;
+    CREATE_RUN_MAP,
+    /** Clears a tree or a small run map. Of a large run map it removes only a bounded part. */
+    DISCARD;
 
     public boolean isCreate() {
       return this == CREATE || this == CREATE_WITHOUT_LIMIT || this == CREATE_RUN_MAP;

@@ -47,7 +47,7 @@ public final class TreeUpdate {
       case CREATE_RUN_MAP ->
           throw new IllegalArgumentException(
               "Map " + rootOid + " is stored as runs, not as a tree");
-      case CLEAR -> {
+      case CLEAR, DISCARD -> {
         TreeNode root = store.getNode(rootOid);
         update.deleteDescendants(root);
         store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(root.maxNodeBytes()));

@@ -54,7 +54,7 @@ public record WriteSet(long[] objectOids, List<WrittenMap> maps) {
       Scope scope =
           switch (write.action()) {
             case UPDATE -> Scope.KEYS;
-            case CLEAR -> Scope.ALL_KEYS;
+            case CLEAR, DISCARD -> Scope.ALL_KEYS;
             case CREATE, CREATE_WITHOUT_LIMIT, CREATE_RUN_MAP -> Scope.CREATED;
             case DELETE -> Scope.DELETED;
           };

@@ -74,6 +74,12 @@ final class NodeEditor {
     }
   }
 
+  /** Unlinks a node below the top, which has a sibling. */
+  void unlinkNode(NodePath path) {
+    NodePath parent = Objects.requireNonNull(path.parent());
+    writeNode(parent.oid(), parent.node().replaceChild(path.childIndex(), List.of()));
+  }
+
   /** Each of {@code runs} becomes a leaf. Without any, a neighbor takes over the range. */
   private void replaceLeaf(NodePath path, List<BuiltRun> runs) {
     if (runs.isEmpty() && Objects.requireNonNull(path.parent()).node().children().size() == 1) {

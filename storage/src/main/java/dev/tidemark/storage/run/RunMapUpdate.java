@@ -45,9 +45,21 @@ final class RunMapUpdate {
     return state;
   }
 
-  /** Creates, clears or deletes the map. Returns its new state, or null after a delete. */
+  /**
+   * Creates, clears, discards or deletes the map. Returns its new state, or null after a delete.
+   */
   @Nullable RunMapState resetMap(MapWrite write) {
-    long tick = write.action().isCreate() ? 0 : deleteContents();
+    RunReader reader = new RunReader(runs, rootOid, previousTid, RunReader.Mode.BLOCKING);
+    RunRoot previous = write.action().isCreate() ? null : findRoot(reader);
+    NodePath subtree =
+        previous == null
+            ? null
+            : new RunMapWalker(reader, skipsDamage, changes::deleteObject)
+                .visitDeletedObjects(previous, write.action());
+    if (subtree != null) {
+      return unlinkSubtree(reader, subtree);
+    }
+    long tick = previous == null ? 0 : previous.tick();
     if (write.action() == MapWrite.Action.DELETE) {
       changes.deleteObject(rootOid);
       return null;
@@ -241,15 +253,24 @@ final class RunMapUpdate {
     return new RunMerger(createReader(RunReader.Mode.MERGING), limits).mergeRuns(merge, node);
   }
 
-  /** Deletes everything but the root, and returns the map's tick. */
-  private long deleteContents() {
-    RunReader reader = new RunReader(runs, rootOid, previousTid, RunReader.Mode.BLOCKING);
+  /** Returns null if the root is unreadable, and damage is skipped. */
+  private @Nullable RunRoot findRoot(RunReader reader) {
     List<RunRoot> roots = new ArrayList<>(1);
-    if (!tryStep(() -> roots.add(reader.readRoot()))) {
-      return 0;
-    }
-    new RunMapWalker(reader, skipsDamage, changes::deleteObject).visitMap(roots.getFirst());
-    return roots.getFirst().tick();
+    return tryStep(() -> roots.add(reader.readRoot())) ? roots.getFirst() : null;
+  }
+
+  /** The pending merges are dropped, since they may be of the subtree. */
+  private RunMapState unlinkSubtree(RunReader reader, NodePath subtree) {
+    RunMapState state = RunMapState.readState(reader);
+    RunRoot root = state.root;
+    NodeEditor editor =
+        new NodeEditor(reader, changes, RunLimits.fromNodeBytes(root.maxNodeBytes()), root.top());
+    editor.unlinkNode(subtree);
+    state.root =
+        new RunRoot(
+            root.maxNodeBytes(), root.tick(), editor.getTop(), root.tables(), List.of(), List.of());
+    changes.writeObject(rootOid, state.root.encodeEnvelope());
+    return state;
   }
 
   private RunReader createReader(RunReader.Mode mode) {

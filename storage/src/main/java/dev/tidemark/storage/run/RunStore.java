@@ -155,7 +155,9 @@ public final class RunStore {
     }
     RunReader reader = new RunReader(this, rootOid, tid, RunReader.Mode.BLOCKING);
     LongAdder count = new LongAdder();
-    new RunMapWalker(reader, false, _ -> count.increment()).visitMap(reader.readRoot());
+    var _ =
+        new RunMapWalker(reader, false, _ -> count.increment())
+            .visitDeletedObjects(reader.readRoot(), write.action());
     return count.sum();
   }
 

@@ -70,7 +70,7 @@ final class RunMapFixture {
 
         @Override
         public @Nullable Version loadIfResident(long oid, long snapshotTid) {
-          return isCold ? null : load(oid, snapshotTid);
+          return isCold || damagedOids.contains(oid) ? null : load(oid, snapshotTid);
         }
       };
   private RunEvaluator evaluator;
