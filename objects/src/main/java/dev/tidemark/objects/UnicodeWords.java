@@ -49,6 +49,12 @@ final class UnicodeWords {
       new FilteredNormalizer2(Normalizer2.getNFKCInstance(), RADICALS);
   private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
 
+  /** The table covers the Latin, Greek, Cyrillic, Armenian, Hebrew and Arabic alphabets. */
+  private static final int FOLDING_TABLE_END = 0x700;
+
+  /** The key of each letter that folds to one, whatever letter precedes it; otherwise 0. */
+  private static final char[] FOLDED_UNITS = createFoldedUnits();
+
   static {
     // Once any BreakIterator of the process has met U+3031, ICU4J no longer passes a range that
     // starts with U+30FC to its dictionary. Without this call, keys would depend on earlier texts.
@@ -91,6 +97,30 @@ final class UnicodeWords {
    * become i.
    */
   static String foldWord(String word) {
+    char[] folded = new char[word.length()];
+    for (int index = 0; index < folded.length; index++) {
+      char unit = word.charAt(index);
+      if (unit >= FOLDED_UNITS.length || FOLDED_UNITS[unit] == 0) {
+        return normalizeWord(word);
+      }
+      folded[index] = FOLDED_UNITS[unit];
+    }
+    return new String(folded);
+  }
+
+  private static char[] createFoldedUnits() {
+    char[] units = new char[FOLDING_TABLE_END];
+    for (char unit = 0; unit < units.length; unit++) {
+      if (startsRun(unit) && NFD.hasBoundaryBefore(unit) && NFKC_CASEFOLD.hasBoundaryBefore(unit)) {
+        String folded = normalizeWord(String.valueOf(unit));
+        units[unit] = folded.length() == 1 ? folded.charAt(0) : 0;
+      }
+    }
+    return units;
+  }
+
+  /** Gives the result of {@link #foldWord} without its table. */
+  static String normalizeWord(String word) {
     String folded = NFKC_CASEFOLD.normalize(NFD.normalize(removeIgnorables(word)));
     String merged = folded.replace('\u0131', 'i').replace("i\u0307", "i");
     return merged.equals(folded) ? folded : NFC.normalize(merged);

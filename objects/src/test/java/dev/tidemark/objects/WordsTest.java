@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Normalizer2;
@@ -18,6 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WordsTest {
   private static final UnicodeSet ASSIGNED_CHARACTERS = new UnicodeSet("[^[:Cn:][:Co:][:Cs:]]");
+
+  @Test
+  void foldingTableGivesTheKeysOfNormalization() {
+    for (char first = 0; first < 0x800; first++) {
+      for (int second = first % 13; second < 0x800; second += 13) {
+        String word = new String(new char[] {first, (char) second, first});
+        if (!UnicodeWords.foldWord(word).equals(UnicodeWords.normalizeWord(word))) {
+          fail("U+%04x and U+%04x fold differently", (int) first, second);
+        }
+      }
+    }
+  }
 
   @Test
   void splitsAtEverythingButLettersDigitsAndMarks() {
