@@ -50,5 +50,7 @@ An upload could end with the header of an unknown field whose length covers the 
 
 `ListCommits` filters on the server, and returns after 8 MiB of the log, so that catch-up reads get their turn. An object's revisions need no search: each version's
 start leads to the one before. A key's could follow the versions of its leaf, but that takes two round trips for every write of any key in the leaf, so they use the search.
-An index of the log by OID or label was not built: it would cost every commit, for queries that people make by hand. At the full rate a day's log has tens of gigabytes;
-a search of that size was not measured. Unlike feeds, a search does not turn to a peer when the server's own log is damaged: it reports the shorter log.
+An index of the log by OID or label was not built: it would cost every commit, for queries that people make by hand. `experiments/undo/SearchCost.java` searches 5 million
+commits (685 MB, in the page cache) in 0.2 µs each by label, 0.4 to 0.6 by key, and 0.6 to 0.7 by OID. The last was 0.9 with stream builders, and while it decoded the keys of every map.
+So a whole day at 1,200 commits a second should take 20 to 75 s. Unlike feeds, a search does not turn to a peer when the server's own log is damaged: it reports the
+shorter log, and `tidemark undo` refuses instead of undoing a part of a batch.

@@ -189,6 +189,10 @@ class DataCommandsTest {
                     snapshot.openMap(map, NodeCache.NONE).findEntry(new byte[] {99})))
             .isEqualTo(99);
         assertThat(succeed("verify", "--servers", cluster.getServers())).contains(": 0 problems");
+
+        reader.run(transaction -> transaction.setLabel("late").delete(firstOid));
+        assertThat(succeed("undo", "--servers", cluster.getServers(), "--label", "late"))
+            .contains("1 restored");
       }
     }
   }

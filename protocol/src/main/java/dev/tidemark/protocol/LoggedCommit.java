@@ -1,6 +1,6 @@
 package dev.tidemark.protocol;
 
-import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * One commit of the change log.
@@ -21,8 +21,8 @@ public record LoggedCommit(byte[] invalidation, CommitRecord record) {
 
   /** Returns the changed objects and nodes, in ascending order. */
   public long[] listInvalidatedOids() {
-    LongStream.Builder oids = LongStream.builder();
+    LongArrayList oids = new LongArrayList();
     InvalidationRecords.decode(invalidation, (_, oid) -> oids.add(oid));
-    return oids.build().toArray();
+    return oids.toLongArray();
   }
 }

@@ -5,13 +5,13 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.tree.WrittenMap.Scope;
 import dev.tidemark.tree.WrittenMap.WrittenKey;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /**
  * The objects and keys that one commit wrote (H1). Its invalidation cannot tell them, because it
@@ -131,21 +131,33 @@ public record WriteSet(long[] objectOids, List<WrittenMap> maps) {
       int flags = input.get();
       Scope scope = SCOPES[flags / 2];
       int maxNodeBytes = scope == Scope.INDEX ? 0 : (int) Varints.get(input);
-      List<WrittenKey> keys = scope == Scope.KEYS ? decodeKeys(input) : List.of();
       if (isSelectedRoot.test(rootOid)) {
+        List<WrittenKey> keys = scope == Scope.KEYS ? decodeKeys(input) : List.of();
         maps.add(new WrittenMap(rootOid, scope, maxNodeBytes, flags % 2 == 1, keys));
+      } else if (scope == Scope.KEYS) {
+        skipKeys(input);
       }
     }
-    LongStream.Builder objectOids = LongStream.builder();
+    LongArrayList objectOids = new LongArrayList();
     for (long oid = 0; input.hasRemaining(); ) {
       oid += Varints.get(input);
       objectOids.add(oid);
     }
-    return new WriteSet(objectOids.build().toArray(), maps);
+    return new WriteSet(objectOids.toLongArray(), maps);
   }
 
   public boolean containsObject(long oid) {
     return Arrays.binarySearch(objectOids, oid) >= 0;
+  }
+
+  private static void skipKeys(ByteBuffer input) {
+    for (long keyCount = Varints.get(input); keyCount > 0; keyCount--) {
+      var _ = Varints.get(input);
+      int lengthAndFlag = (int) Varints.get(input);
+      input.position(input.position() + lengthAndFlag / 2);
+      int amountLength = lengthAndFlag % 2 == 1 ? input.get() : 0;
+      input.position(input.position() + amountLength);
+    }
   }
 
   private static List<WrittenKey> decodeKeys(ByteBuffer input) {

@@ -60,9 +60,28 @@ class WriteSetTest {
         .containsExactly(Scope.ALL_KEYS, Scope.KEYS);
   }
 
+  @Test
+  void skipsTheKeysAndAmountsOfUnselectedMaps() {
+    MapChanges changes = new MapChanges(4096);
+    changes.add(new byte[] {1}, 1000);
+    changes.remove(new byte[] {1, 2});
+    WriteSet.Encoder encoder = new WriteSet.Encoder(2);
+    encoder.addMap(1, false, false, changes.createWrite(false));
+    encoder.addMap(2, false, false, changes.createWrite(false));
+
+    WriteSet decoded =
+        WriteSet.decode(createCommit(encoder.complete(new long[] {5})), oid -> oid == 2);
+
+    assertThat(decoded.maps()).extracting(WrittenMap::rootOid).containsExactly(2L);
+    assertThat(decoded.objectOids()).containsExactly(5);
+  }
+
   private static WriteSet decode(byte[] encoded) {
+    return WriteSet.decode(createCommit(encoded));
+  }
+
+  private static LoggedCommit createCommit(byte[] encoded) {
     CommitRecord record = CommitRecord.EMPTY.withField(CommitRecord.Field.WRITE_SET, encoded);
-    return WriteSet.decode(
-        new LoggedCommit(InvalidationRecords.encodeCommit(1, new long[] {3}), record));
+    return new LoggedCommit(InvalidationRecords.encodeCommit(1, new long[] {3}), record);
   }
 }
