@@ -72,9 +72,9 @@ public final class ClusterOptions {
     DEFAULT_SETTINGS.forEach((key, value) -> builder.setting(key, value));
     settings.forEach((key, value) -> builder.setting(key, value));
     if (hasDelay()) {
-      // The proxies end with the process.
-      builder.advertisedAddresses(
-          (_, _, address) -> new DelayProxy(address, roundTrip).getAddress());
+      // The proxy ends with the process.
+      DelayProxy proxy = new DelayProxy(roundTrip);
+      builder.advertisedAddresses((_, _, address) -> proxy.openPort(address));
     }
     if (!cpuLists.isEmpty()) {
       builder.cpuList(index -> cpuLists.get(index % cpuLists.size()));

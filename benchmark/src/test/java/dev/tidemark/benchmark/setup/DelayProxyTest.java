@@ -18,7 +18,7 @@ class DelayProxyTest {
     byte[] reply = new byte[20 << 20];
     new Random(1).nextBytes(reply);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        DelayProxy proxy = new DelayProxy("127.0.0.1:" + server.getLocalPort(), roundTrip);
+        DelayProxy proxy = new DelayProxy(roundTrip);
         Socket client = new Socket()) {
       FutureTask<Integer> request =
           new FutureTask<>(
@@ -31,7 +31,7 @@ class DelayProxyTest {
                 }
               });
       Thread.ofPlatform().start(request);
-      client.connect(Addresses.resolve(proxy.getAddress()));
+      client.connect(Addresses.resolve(proxy.openPort("127.0.0.1:" + server.getLocalPort())));
 
       long startNanos = System.nanoTime();
       client.getOutputStream().write(7);
