@@ -22,7 +22,8 @@ final class DelayProxy implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
 
   /** Each relay takes a core. With fewer, bursts add as much as the delay itself. */
-  private static final int RELAY_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 8);
+  private static final int RELAY_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 8);
 
   private final List<DelayRelay> relays = new ArrayList<>();
   private final List<ServerSocketChannel> listeners = new CopyOnWriteArrayList<>();

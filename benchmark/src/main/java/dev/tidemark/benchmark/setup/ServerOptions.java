@@ -54,6 +54,13 @@ public final class ServerOptions {
       description = "Each server's heap with --cold. Default: 2GiB.")
   private long coldHeapBytes = 2L << 30;
 
+  @Option(
+      names = "--cache-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Keep the clients' caches in a temporary directory here, off the servers' disk.")
+  private @Nullable Path cacheParent;
+
   public boolean isExternal() {
     return addresses != null;
   }
@@ -70,7 +77,8 @@ public final class ServerOptions {
 
   /** Starts the cluster in {@code work}, unless {@code --servers} names one. */
   public Servers openServers(WorkDirectory work, Consumer<String> log) throws IOException {
-    Path caches = work.resolve("caches");
+    Path caches =
+        cacheParent == null ? work.resolve("caches") : work.createTemporaryDirectory(cacheParent);
     if (addresses != null) {
       return new Servers(Drivers.createForServers(addresses, certificates, caches), () -> {});
     }

@@ -19,6 +19,7 @@ public final class WorkDirectory implements AutoCloseable {
   private final Path path;
   private final Thread shutdownHook = new Thread(this::release);
   private final List<PageCacheLimit> pageCacheLimits = new ArrayList<>();
+  private final List<Path> otherDirectories = new ArrayList<>();
   private boolean temporary;
   private @Nullable LocalCluster cluster;
 
@@ -34,6 +35,12 @@ public final class WorkDirectory implements AutoCloseable {
 
   public Path resolve(String name) {
     return path.resolve(name);
+  }
+
+  /** Creates a directory in {@code parent}, which is deleted when this one closes. */
+  public synchronized Path createTemporaryDirectory(Path parent) throws IOException {
+    otherDirectories.add(Files.createTempDirectory(parent, "tidemark-"));
+    return otherDirectories.getLast();
   }
 
   /** Creates or reopens the cluster, and returns once it serves. */
@@ -73,6 +80,7 @@ public final class WorkDirectory implements AutoCloseable {
     if (temporary) {
       FileTrees.deleteTree(path);
     }
+    otherDirectories.forEach(FileTrees::deleteTree);
     pageCacheLimits.forEach(PageCacheLimit::close);
   }
 }

@@ -113,18 +113,20 @@ final class BenchCommandTest {
   }
 
   @Test
-  void runsPublishingOnRunningServers() {
+  void runsPublishingOnRunningServers(@TempDir Path caches) {
     assertThat(
             execute(
                 "publishing",
                 servers,
                 "--articles=100",
+                "--cache-directory=" + caches,
                 "--clients=2",
                 "--scale=0.02",
                 "--duration=1",
                 "--warm-up=0",
                 "--format=json"))
         .isEqualTo(ExitCode.SUCCESS);
+    assertThat(caches).isEmptyDirectory();
     PublishingReport report =
         Json.decode(output.toString().getBytes(StandardCharsets.UTF_8), PublishingReport.class);
     assertThat(report.check().articleCount()).isGreaterThanOrEqualTo(100);
