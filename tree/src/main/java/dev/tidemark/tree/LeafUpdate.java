@@ -18,7 +18,8 @@ public final class LeafUpdate {
   /** Bounds the leaves of one part of a large write. */
   private static final int MAX_PART_BYTES = 1 << 20;
 
-  private static final int MAX_PART_OPERATIONS = 256;
+  /** A part has 256 operations with the default node size. */
+  private static final int NODE_BYTES_PER_PART_OPERATION = 16;
 
   private final LeafStore store;
   private final KeyOperations operations;
@@ -46,7 +47,7 @@ public final class LeafUpdate {
     BiFunction<LeafStore, KeyOperations, KeyOperations> update =
         (leaves, part) ->
             new LeafUpdate(leaves, part, write.maxNodeBytes()).updateLeavesInPlace(rootOid, root);
-    int partSize = Math.min(MAX_PART_OPERATIONS, MAX_PART_BYTES / write.maxNodeBytes());
+    int partSize = Math.min(write.maxNodeBytes() / NODE_BYTES_PER_PART_OPERATION, MAX_PART_BYTES / write.maxNodeBytes());
     return write.operations().getCount() <= partSize
         ? update.apply(store, write.operations())
         : KeyOperations.concatenate(

@@ -44,7 +44,7 @@ public record MapWrite(
     CREATE,
     /** Like {@link #CREATE}, for an uncached map that is stored as sorted runs (M9). */
     CREATE_RUN_MAP,
-    /** Clears a tree or a small run map. Of a large run map it removes only a bounded part. */
+    /** Clears a small map. Of a large one it removes only a bounded part. It has no operations. */
     DISCARD;
 
     public boolean isCreate() {
@@ -152,7 +152,7 @@ public record MapWrite(
       write.operations.checkOperations(write.maxNodeBytes);
       if (input.hasRemaining()
           || write.checks.stream().anyMatch(KeyInterval::isEmpty)
-          || (write.action == Action.DELETE && write.operations.getCount() > 0)) {
+          || ((write.action == Action.DELETE || write.action == Action.DISCARD) && write.operations.getCount() > 0)) {
         throw new MalformedTreeException(
             "it has trailing bytes, an empty checked range, or operations on a deleted map");
       }

@@ -29,7 +29,7 @@ public final class RequiredNodes {
           .readDescendants(source.getNode(rootOid), 0, write.operations().getCount());
     } else {
       // Leaves are deleted unread, so a map with a damaged leaf can be cleared.
-      source.visitLeafOids(rootOid, KeyInterval.ALL, _ -> {});
+      TreeTail.visitDeletedLeaves(source, rootOid, write, _ -> {});
     }
   }
 

@@ -47,11 +47,7 @@ public final class TreeUpdate {
       case CREATE_RUN_MAP ->
           throw new IllegalArgumentException(
               "Map " + rootOid + " is stored as runs, not as a tree");
-      case CLEAR, DISCARD -> {
-        TreeNode root = store.getNode(rootOid);
-        update.deleteDescendants(root);
-        store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(root.maxNodeBytes()));
-      }
+      case CLEAR, DISCARD -> update.deleteEntries(rootOid, TreeTail.findTail(store, rootOid, write));
       case DELETE -> {
         update.deleteDescendants(store.getNode(rootOid));
         store.deleteNode(rootOid);
@@ -210,6 +206,21 @@ public final class TreeUpdate {
   private static int findEntryFrom(TreeNode node, int offset) {
     int index = Arrays.binarySearch(node.offsets(), offset);
     return index >= 0 ? index : -index - 1;
+  }
+
+  /** Deletes {@code tail}, or everything below the root if it is null. */
+  private void deleteEntries(long rootOid, @Nullable TreeTail tail) {
+    if (tail == null) {
+      TreeNode root = store.getNode(rootOid);
+      deleteDescendants(root);
+      store.setNode(rootOid, TreeNode.EMPTY.withMaxNodeBytes(root.maxNodeBytes()));
+      return;
+    }
+    for (long oid : tail.listDeletedChildren()) {
+      deleteDescendants(store.getNode(oid));
+      store.deleteNode(oid);
+    }
+    tail.detachChildren(store);
   }
 
   private void deleteDescendants(TreeNode node) {

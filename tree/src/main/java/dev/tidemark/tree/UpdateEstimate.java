@@ -24,7 +24,7 @@ public final class UpdateEstimate {
   public void addWrite(NodeSource nodes, long rootOid, MapWrite write) {
     boolean keepsEntries = write.action() == MapWrite.Action.UPDATE;
     if (!keepsEntries && !write.action().isCreate()) {
-      nodes.visitLeafOids(rootOid, KeyInterval.ALL, _ -> deletedNodeCount++);
+      TreeTail.visitDeletedLeaves(nodes, rootOid, write, _ -> deletedNodeCount++);
     }
     if (write.isReadOnly() || write.action() == MapWrite.Action.DELETE) {
       return;

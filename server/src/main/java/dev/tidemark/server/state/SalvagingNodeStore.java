@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.tree.TreeTail;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
@@ -40,6 +41,8 @@ record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
     KeyOperations operations = write.operations();
     if (action == MapWrite.Action.UPDATE) {
       operations = store.selectReadableKeys(rootOid, operations);
+    } else if (action == MapWrite.Action.DISCARD && store.hasLostTail(rootOid, write)) {
+      return;
     } else if (!action.isCreate() && store.isLost(rootOid)) {
       store.setNode(rootOid, TreeNode.EMPTY);
     }
@@ -47,6 +50,15 @@ record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
         store,
         rootOid,
         new MapWrite(action, write.maxNodeBytes(), operations, List.of(), List.of()));
+  }
+
+  private boolean hasLostTail(long rootOid, MapWrite write) {
+    try {
+      TreeTail.visitDeletedLeaves(nodes, rootOid, write, _ -> {});
+      return false;
+    } catch (DamagedRecordException _) {
+      return true;
+    }
   }
 
   private KeyOperations selectReadableKeys(long rootOid, KeyOperations operations) {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.validation;
 
+import dev.tidemark.tree.TreeTail;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Refused;
@@ -114,7 +115,7 @@ final class StoredTreeValidation implements StoredMapValidation {
   private LongSet collectWrittenLeaves(boolean additions) {
     LongSet leafOids = new LongOpenHashSet();
     if (map.writesEveryKey() && !additions) {
-      nodes.visitLeafOids(map.rootOid(), KeyInterval.ALL, leafOids::add);
+      TreeTail.visitDeletedLeaves(nodes, map.rootOid(), write, leafOids::add);
     }
     for (int index = 0; index < map.keyIds().length; index++) {
       if (map.isAddition(index) == additions) {
