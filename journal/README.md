@@ -50,6 +50,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Reading maps in one round trip](map-queries.md)
 - [Declared indexes](declared-indexes.md)
 - [Index definitions as stored data](stored-index-definitions.md)
+- [Bulk builds and loads](bulk-builds.md)
 - [Membership as a flag in the store](protected-objects.md)
 - [Typed objects](typed-objects.md)
 - [Exact values](exact-values.md)
@@ -62,6 +63,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Apply in stages](apply-stages.md)
 - [Object store](object-store.md)
 - [Patches and the node cache](patches.md)
+- [Reading and updating trees in parallel](node-prefetch.md)
 - [Deleted files, and a page cache that lies](lost-files.md)
 - [Telling a damaged last log record from a torn write](torn-writes.md)
 - [Periods of slow commits](disk-stalls.md)

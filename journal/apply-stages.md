@@ -12,7 +12,7 @@ could leave that thread, since nothing said which steps depend on order. This ch
 
 The leaves of several maps are now updated before the first map completes. Maps share no node, and only completion allocates OIDs, so old logs
 give the same bytes: `MapEvaluatorTest.commitOfManyMapsGivesTheNodesOfOneCommitForEach` and the fixtures of three releases check that.
-The node table still has one writer, so leaves cannot yet be updated in parallel.
+The leaves of a large write were [later divided among threads](node-prefetch.md).
 
 ## Options
 

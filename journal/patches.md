@@ -90,7 +90,7 @@ evict the CPU's caches between commits, a profile at scale 2 showed about 3 µs 
 | Parallel apply: divide a commit's leaves among four threads | A third of the wall time. Two thirds of the work divides, and a wake-up costs a tenth of a publication | The whole system ends well below scale 17. In-place updates are already a phase of their own, which allocates no OID and whose leaves are independent |
 | Compress whole nodes at apply | 163 to about 120 bytes a key | It adds about 0.25 µs a key |
 | Sorted runs behind uncached maps | By the models, 163 to 55 bytes a key with merges, and a fifth of the CPU, most of it off the apply thread | Neither limit is reached. Three servers on one disk write 20 MB/s per unit of scale for the index, so the disk's 350 MB/s would bind near 12, counting articles. Runs would move that to about 22 |
-| Load a commit's missing leaves in parallel | Matters once the written leaves exceed the cache | Not measured. Today the apply thread reads them one at a time |
+| Load a commit's missing leaves in parallel | Matters once the written leaves exceed the cache | [Built later](node-prefetch.md), as was parallel apply |
 
 ## Plain objects
 

@@ -47,7 +47,10 @@ public final class LeafUpdate {
     BiFunction<LeafStore, KeyOperations, KeyOperations> update =
         (leaves, part) ->
             new LeafUpdate(leaves, part, write.maxNodeBytes()).updateLeavesInPlace(rootOid, root);
-    int partSize = Math.min(write.maxNodeBytes() / NODE_BYTES_PER_PART_OPERATION, MAX_PART_BYTES / write.maxNodeBytes());
+    int partSize =
+        Math.min(
+            write.maxNodeBytes() / NODE_BYTES_PER_PART_OPERATION,
+            MAX_PART_BYTES / write.maxNodeBytes());
     return write.operations().getCount() <= partSize
         ? update.apply(store, write.operations())
         : KeyOperations.concatenate(

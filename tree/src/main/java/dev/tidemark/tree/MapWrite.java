@@ -152,7 +152,8 @@ public record MapWrite(
       write.operations.checkOperations(write.maxNodeBytes);
       if (input.hasRemaining()
           || write.checks.stream().anyMatch(KeyInterval::isEmpty)
-          || ((write.action == Action.DELETE || write.action == Action.DISCARD) && write.operations.getCount() > 0)) {
+          || ((write.action == Action.DELETE || write.action == Action.DISCARD)
+              && write.operations.getCount() > 0)) {
         throw new MalformedTreeException(
             "it has trailing bytes, an empty checked range, or operations on a deleted map");
       }

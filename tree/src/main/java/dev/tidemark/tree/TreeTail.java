@@ -63,7 +63,8 @@ public record TreeTail(long parentOid, TreeNode parent, int keptCount) {
     while (!node.isLeaf()) {
       long oid = getLastChildOid(node);
       node = store.getNode(oid);
-      store.setNode(oid, new TreeNode(node.level(), node.lowKey(), null, node.data(), node.offsets()));
+      store.setNode(
+          oid, new TreeNode(node.level(), node.lowKey(), null, node.data(), node.offsets()));
     }
   }
 

@@ -47,7 +47,8 @@ public final class TreeUpdate {
       case CREATE_RUN_MAP ->
           throw new IllegalArgumentException(
               "Map " + rootOid + " is stored as runs, not as a tree");
-      case CLEAR, DISCARD -> update.deleteEntries(rootOid, TreeTail.findTail(store, rootOid, write));
+      case CLEAR, DISCARD ->
+          update.deleteEntries(rootOid, TreeTail.findTail(store, rootOid, write));
       case DELETE -> {
         update.deleteDescendants(store.getNode(rootOid));
         store.deleteNode(rootOid);

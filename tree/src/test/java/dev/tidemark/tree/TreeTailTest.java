@@ -20,11 +20,13 @@ class TreeTailTest {
       int maxNodeBytes, int keyBytes, int keyCount, int maxDeletedLeafCount) {
     MapChanges changes = new MapChanges(maxNodeBytes);
     for (int number = 0; number < keyCount; number++) {
-      changes.put(TreeEntry.ofKey(ByteBuffer.allocate(keyBytes).putInt(keyBytes - 4, number).array()));
+      changes.put(
+          TreeEntry.ofKey(ByteBuffer.allocate(keyBytes).putInt(keyBytes - 4, number).array()));
     }
     nodes.applyWrite(changes.createWrite(false));
     MapWrite discard =
-        new MapWrite(Action.DISCARD, maxNodeBytes, KeyOperations.of(List.of()), List.of(), List.of());
+        new MapWrite(
+            Action.DISCARD, maxNodeBytes, KeyOperations.of(List.of()), List.of(), List.of());
 
     while (nodes.nodes.size() > 1) {
       Set<Long> leafOids = new HashSet<>();
@@ -40,7 +42,9 @@ class TreeTailTest {
       nodes.applyWrite(discard);
 
       nodes.assertValid(maxNodeBytes);
-      assertThat(leafOids).hasSizeBetween(1, maxDeletedLeafCount).noneMatch(nodes.nodes::containsKey);
+      assertThat(leafOids)
+          .hasSizeBetween(1, maxDeletedLeafCount)
+          .noneMatch(nodes.nodes::containsKey);
       assertThat(readOids).containsAll(nodes.writtenOids).doesNotContainAnyElementsOf(leafOids);
     }
     assertThat(nodes.getNode(ROOT_OID).getEntryCount()).isZero();

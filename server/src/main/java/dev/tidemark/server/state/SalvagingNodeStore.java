@@ -1,12 +1,12 @@
 package dev.tidemark.server.state;
 
-import dev.tidemark.tree.TreeTail;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
+import dev.tidemark.tree.TreeTail;
 import dev.tidemark.tree.TreeUpdate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;

@@ -1,15 +1,14 @@
 package dev.tidemark.server.commit.validation;
 
-import dev.tidemark.tree.TreeTail;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.TreeTail;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
