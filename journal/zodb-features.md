@@ -54,3 +54,24 @@ can stand for all changes since the start. The horizon moves while a pin travels
 
 One commit for each source transaction keeps the history, and is atomic with the position. Batching would have to drop revisions, since a catalog's objects recur in nearly every transaction.
 `import` is the fast way, and sets the position, so that the two combine.
+
+## Measured
+
+`clients/python/benchmarks/time_maintenance.py`, one run on a busy host (load average 24), in seconds. 50,000 objects of 1 KB in 2,500 transactions, on one server.
+The FileStorage is in the same process, and syncs no blob, so it is a floor and no peer.
+
+| Job | FileStorage | Tidemark |
+|---|---|---|
+| `copyTransactionsFrom` | 2.9 | 20.0 |
+| `iterator`; `record_iternext` | 0.2; 0.5 | 2.9; 2.9 |
+| `undoLog`; undo of 1,000 objects | Under 0.001; 0.016 | 0.028; 0.12 |
+| First pack; a pack that deletes all | 1.4; 0.4 | 2.8; 0.5 |
+| A blob of 500 MB: commit; first read | 0.4; 0.1 | 2.8; 0.8 |
+| 200 blobs of 100 KB: commit; first read | 0.06; 0.02 | 0.42; 0.43 |
+
+Scans take 55 µs a record, which is about one request to the agent. Reads through shared memory would shorten them.
+
+## What failed
+
+- A split transaction was readable through the copying agent, whose cache held its own writes although the servers refused loads. Import commits now bypass the cache.
+- After a pack, the iterator's first state still had the collected objects, since their deletion follows the pack's time.
