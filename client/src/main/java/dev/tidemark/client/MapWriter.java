@@ -29,6 +29,13 @@ public interface MapWriter extends MapReader {
   void clear();
 
   /**
+   * Like {@link #clear}, but of a large map of sorted runs the commit removes only a bounded part,
+   * so that repeating it empties a map of any size. This transaction's own reads show no stored
+   * entry.
+   */
+  void discard();
+
+  /**
    * Has the servers store this uncached map, which the transaction has created, as sorted runs
    * (M9). Its writes then read nothing from the disk, and each read merges several runs. A commit
    * that gives it a counter or an entry with references is refused.

@@ -181,7 +181,11 @@ final class IndexBatches {
             .openCursor(KeyInterval.ALL, false, new FetchHint(MAX_BATCH_KEYS, 0));
     List<byte[]> keys = EntryStreams.streamCursor(cursor, MAX_BATCH_KEYS, TreeEntry::key).toList();
     if (keys.size() == MAX_BATCH_KEYS) {
-      transaction.writeProtectedMap(dropped.getHandle(), map -> keys.forEach(map::remove));
+      boolean isRunMap =
+          transaction.unwrap().loadVersion(dropped.getHandle().rootOid()).kind()
+              == ObjectKind.RUN_ROOT;
+      transaction.writeProtectedMap(
+          dropped.getHandle(), isRunMap ? MapWriter::discard : map -> keys.forEach(map::remove));
       return false;
     }
     transaction.writeProtectedMap(dropped.getHandle(), MapWriter::delete);

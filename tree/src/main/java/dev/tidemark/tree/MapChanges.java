@@ -138,7 +138,11 @@ public final class MapChanges {
 
   /** Replaces the earlier operations with {@code newAction}, which writes every key. */
   public void reset(Action newAction) {
-    action = action.isCreate() && newAction == Action.CLEAR ? action : newAction;
+    action =
+        (action.isCreate() && newAction == Action.CLEAR)
+                || (action != Action.UPDATE && newAction == Action.DISCARD)
+            ? action
+            : newAction;
     puts = null;
     operations.clear();
     sizeBytes = 0;

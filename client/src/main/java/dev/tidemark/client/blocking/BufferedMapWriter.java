@@ -124,6 +124,11 @@ final class BufferedMapWriter extends SnapshotMapReader implements MapWriter {
   }
 
   @Override
+  public void discard() {
+    resetMap(Action.DISCARD);
+  }
+
+  @Override
   public void delete() {
     resetMap(Action.DELETE);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class MapHistory {
   private final Simulator simulator;
   private final Map<Long, NavigableMap<Long, MapCommit>> commitsByRoot = new TreeMap<>();
   private final Map<Long, List<String>> nodesByTid = new HashMap<>();
+  private final Map<Long, NavigableMap<Long, Version>> versionsByOid = new HashMap<>();
 
   /** The commits that the primary made by itself, which change no entry. */
   final NavigableSet<Long> handoverTids = new TreeSet<>(List.of(0L));
@@ -82,6 +84,8 @@ final class MapHistory {
    */
   void checkNodes(long tid, List<Version> nodes) {
     List<String> descriptions = nodes.stream().map(MapHistory::describeNode).toList();
+    nodes.forEach(
+        node -> versionsByOid.computeIfAbsent(node.oid(), _ -> new TreeMap<>()).put(tid, node));
     List<String> expected = nodesByTid.computeIfAbsent(tid, _ -> descriptions);
     simulator.check(
         descriptions.equals(expected),
@@ -90,6 +94,16 @@ final class MapHistory {
     if (nodes.stream().anyMatch(node -> node.envelope() == null)) {
       simulator.count(Coverage.DELETED_NODE);
     }
+  }
+
+  /** Returns a node's version at {@code tid}, as a peer with every commit would. */
+  Version findNode(long oid, long tid) {
+    NavigableMap<Long, Version> versions = versionsByOid.getOrDefault(oid, new TreeMap<>());
+    Map.Entry<Long, Version> found = versions.floorEntry(tid);
+    long endTid = Objects.requireNonNullElse(versions.higherKey(tid), Version.OPEN);
+    return found == null
+        ? new Version(oid, 0, endTid, null)
+        : new Version(oid, found.getKey(), endTid, found.getValue().envelope());
   }
 
   private static String describeNode(Version node) {

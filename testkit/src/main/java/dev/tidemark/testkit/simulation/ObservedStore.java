@@ -29,6 +29,20 @@ final class ObservedStore extends ForwardingObjectStore {
 
   @Override
   public void apply(ChangeSet changes) {
+    if (RunObjects.installsMerge(changes.versions(), store)) {
+      simulator.count(Coverage.MERGED_RUNS);
+      if (simulator.mergeDefectPlanted) {
+        changes =
+            ChangeSet.fromVersions(
+                changes.tid(),
+                changes.versions().stream().map(RunObjects::removeFirstEntry).toList(),
+                changes.patches());
+      }
+    }
+    applyObserved(changes);
+  }
+
+  private void applyObserved(ChangeSet changes) {
     long tid = changes.tid();
     List<WholeVersion> writes = new ArrayList<>(changes.versions());
     changes

@@ -14,6 +14,7 @@ import dev.tidemark.replication.microraft.ReplicationEnvironment;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.context.ServerEnvironment;
+import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
@@ -100,6 +101,9 @@ final class ServerIncarnation implements LogListener {
         simulator.random.nextDurationNanos(10, 200),
         () -> {
           runWithDisk(disk.getState()::runBackgroundStep);
+          if (mayDamageRecords() && simulator.random.isHit(0.02)) {
+            runWithDisk(disk.getState()::damageRuns);
+          }
           runStoreSteps();
         });
   }
@@ -125,6 +129,14 @@ final class ServerIncarnation implements LogListener {
     } else {
       disk.getState().failSyncSoon();
     }
+  }
+
+  /** Failing disks also damage records. A restore or a recovery of such files would lose data. */
+  private boolean mayDamageRecords() {
+    List<Fault> faults = simulator.scenario.faults();
+    return !simulator.isHealed()
+        && faults.contains(Fault.FAIL_SERVER_DISK)
+        && !faults.contains(Fault.REPLACE_HISTORY);
   }
 
   ServerCore getCore() {
@@ -291,6 +303,15 @@ final class ServerIncarnation implements LogListener {
     return new ServerCore(cluster.settings, createEnvironment(), disk.getState().readCheckpoint());
   }
 
+  /** The repair is real, but the peer is a model that has every version. */
+  private ObjectStore addPeerRepair(ObjectStore store) {
+    return new RepairingStore(
+        store,
+        (_, request, _) -> cluster.getHistory().maps.findNode(request.oid(), request.lastTid()),
+        () -> log.getMembers().stream().limit(1).toList(),
+        () -> simulator.count(Coverage.REPAIRED_FROM_PEER));
+  }
+
   private ServerEnvironment createEnvironment() {
     StoredState stored = disk.getState();
     NodeMirroringStore mirror = hasMirror ? stored.openMirror() : null;
@@ -302,7 +323,9 @@ final class ServerIncarnation implements LogListener {
             simulator.addPreemption(
                 ObjectStore.class,
                 new ObservedStore(
-                    simulator, mirror == null ? stored.getStore() : mirror, cluster.getHistory())),
+                    simulator,
+                    mirror == null ? addPeerRepair(stored.getStore()) : mirror,
+                    cluster.getHistory())),
             1L << simulator.random.nextInt(8, 21),
             NodeWorkers.create(process.createThreadPool(3), /* coreCount= */ 3)),
         simulator.addPreemption(ChangeLog.class, stored.getChangeLog()),

@@ -74,6 +74,12 @@ public final class Simulation {
     return run(seed, simulator);
   }
 
+  static Result runWithPlantedMergeDefect(long seed) {
+    Simulator simulator = new Simulator(seed, null);
+    simulator.mergeDefectPlanted = true;
+    return run(seed, simulator);
+  }
+
   static Result runWithPlantedUndoDefect(long seed) {
     Simulator simulator = new Simulator(seed, null);
     simulator.undoDefectPlanted = true;

@@ -46,6 +46,9 @@ final class Simulator {
   /** Makes undo ignore the keys and references of the commits after the last undone one. */
   boolean undoDefectPlanted;
 
+  /** Whether each merge of runs loses the first entry of each block, on every server alike. */
+  boolean mergeDefectPlanted;
+
   private final @Nullable Consumer<String> trace;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final long[] coverageCounts = new long[Coverage.values().length];

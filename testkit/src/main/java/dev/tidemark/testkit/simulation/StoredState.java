@@ -103,7 +103,7 @@ final class StoredState {
             directory.getNodeMirrorDirectory(),
             readCheckpoint().getLastCommitTid(),
             () -> true,
-            () -> {});
+            () -> simulator.count(Coverage.REPAIRED_FROM_MIRROR));
     simulator.closeAtEnd(mirror::close);
     return mirror;
   }
@@ -131,6 +131,17 @@ final class StoredState {
   /** Stops the disk in one of its next writes. The files must be open. */
   void haltSoon() {
     disk.haltAfter(simulator.random.nextInt(60));
+  }
+
+  /** Syncs first, so that the newest records are in the files. */
+  void damageRuns() {
+    getStore().sync();
+    var _ =
+        runUnchecked(
+            () -> {
+              RunObjects.damageRecords(disk, directory.getObjectsDirectory(), simulator.random);
+              return this;
+            });
   }
 
   /** Fails one of the next syncs. The files must be open. */

@@ -135,6 +135,17 @@ class SimulationTest {
   }
 
   @Test
+  void plantedMergeDefectIsFound() {
+    Optional<AssertionError> violation =
+        LongStream.range(0, SEED_COUNT)
+            .mapToObj(seed -> Simulation.runWithPlantedMergeDefect(seed).violation())
+            .filter(Objects::nonNull)
+            .findFirst();
+
+    assertThat(violation.orElseThrow()).hasMessageStartingWith("M3: ");
+  }
+
+  @Test
   void sameSeedRepeatsItsTrace() {
     for (long seed = 0; seed < 10; seed++) {
       List<String> firstTrace = new ArrayList<>();
