@@ -10,7 +10,8 @@ import java.time.Instant;
  * @param serverAddress the server that it is attached to, or empty
  * @param hitCount reads answered by the cache
  * @param missCount reads that waited for a server
- * @param readRequestCount requests for objects or entries, each of which is one round trip
+ * @param readRequestCount requests for objects or entries, each of which is one round trip; not
+ *     those of preloads
  * @param conflictCount commits refused with a conflict
  * @param retryCount bodies that {@code run} or {@code read} repeated
  * @param reconnectionCount connections verified after the first

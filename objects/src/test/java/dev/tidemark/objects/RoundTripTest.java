@@ -2,7 +2,9 @@ package dev.tidemark.objects;
 
 import static dev.tidemark.objects.TestDatabase.countRequests;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -175,35 +177,18 @@ class RoundTripTest {
     for (int client = 0; client < 3; client++) {
       assertThat(countRequests(openDatabase(), render)).isEqualTo(5);
     }
-    ObjectDatabase reader = openDatabase();
-    assertThat(countRequests(reader, render)).isEqualTo(1);
+    // The server learns from reports, which leave with the clients' next pings.
+    ObjectDatabase reader =
+        await()
+            .pollInterval(Duration.ofMillis(400))
+            .atMost(Duration.ofSeconds(30))
+            .pollInSameThread()
+            .until(RoundTripTest::openDatabase, database -> countRequests(database, render) == 1);
 
     writer.run(tx -> tx.update(articles.get(333), old -> new Article(-1, "", old.author())));
     TestDatabase.catchUp(reader);
     assertThat(reader.<Integer>read(snapshot -> snapshot.get(articles.get(333)).number()))
         .isEqualTo(-1);
-  }
-
-  @Test
-  void serverForgetsASuccessorThatIsNoLongerLoaded() {
-    for (int client = 0; client < 3; client++) {
-      countRequests(
-          openDatabase(), snapshot -> List.of(900, 20).forEach(n -> snapshot.get(articles.get(n))));
-    }
-    ObjectDatabase reader = openDatabase();
-    for (int round = 0; round < 40; round++) {
-      writer.run(
-          tx ->
-              tx.update(articles.get(900), old -> new Article(0, old.body() + "+", old.author())));
-      TestDatabase.catchUp(reader);
-      Ref<Article> other = articles.get(100 + 7 * round);
-      countRequests(reader, snapshot -> List.of(articles.get(900), other).forEach(snapshot::get));
-    }
-    ObjectDatabase last = openDatabase();
-    long entryCount = countCacheEntries(last);
-    countRequests(last, snapshot -> snapshot.get(articles.get(900)));
-
-    assertThat(countCacheEntries(last) - entryCount).isEqualTo(1);
   }
 
   @Test

@@ -242,6 +242,39 @@ class PopularObjectsTest {
   }
 
   @Test
+  void clientThatHasPreloadedMoreThanItsSelectionEarnsFurtherPreloadsByReading() {
+    reportReads(2, _ -> repeatOid(HOT_OID, 10));
+    Client reader = readers.getFirst();
+    reader.submit(new ReadReport(new long[0], 0, retentionBytes, 100_000, false));
+
+    reportReads(3, _ -> sampleOids(1, 2, 10));
+    assertThat(listAnnouncedOids(readers.getLast())).contains(2L);
+    assertThat(listAnnouncedOids(reader)).containsExactly(HOT_OID);
+    reportReads(3, _ -> sampleOids(1, 2, 10));
+    assertThat(listAnnouncedOids(reader)).contains(2L);
+  }
+
+  @Test
+  void manySmallSetsOfClientsGetOnlyTheObjectThatAllRead() {
+    Stream.generate(server::connect).limit(120).forEach(readers::add);
+    IntFunction<long[]> reads =
+        index ->
+            LongStream.concat(
+                    Arrays.stream(repeatOid(HOT_OID, 5)),
+                    Arrays.stream(sampleOids(2 + index / 2 * 40L, 40, 20)))
+                .toArray();
+    reportReads(20, reads);
+    readers.forEach(reader -> reader.received.clear());
+
+    updateObjects(HOT_OID, 2, 1000, 2000);
+    server.scheduler.runFor(Duration.ofMillis(50));
+
+    for (Client reader : readers) {
+      assertThat(listVersions(reader)).extracting(Version::oid).containsExactly(HOT_OID);
+    }
+  }
+
+  @Test
   void countsStayWithinTheirShareOfTheHeap() {
     long shareBytes = HeapShare.POPULARITY.getBytes(HEAP_BYTES);
     long peakBytes = 0;
@@ -280,6 +313,16 @@ class PopularObjectsTest {
     reportChains(2000, 200, 3);
     assertThat(listPredictedOids(1000)).isEmpty();
     assertThat(listPredictedOids(100)).containsExactly(101L);
+  }
+
+  @Test
+  void successorThatIsNoLongerReadIsForgotten() {
+    IntStream.range(0, 3).forEach(_ -> reportChains(900, 1, 1));
+    assertThat(listPredictedOids(900)).containsExactly(901L);
+
+    IntStream.range(2, 5).forEach(step -> reportChains(900, 1, step));
+
+    assertThat(listPredictedOids(900)).isEmpty();
   }
 
   /** Reports {@code chainCount} chains, each of two misses whose OIDs differ by {@code step}. */

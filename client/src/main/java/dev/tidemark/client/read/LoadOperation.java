@@ -18,6 +18,7 @@ public final class LoadOperation extends ReadOperation<Version[]> {
   private final boolean cacheAdmission;
   private int missingCount;
   private boolean prefetch;
+  private boolean preload;
   private ByteLimit limit = ByteLimit.NONE;
 
   public LoadOperation(
@@ -51,7 +52,13 @@ public final class LoadOperation extends ReadOperation<Version[]> {
 
   /** Like {@link #createPrefetch}, but its result shows the sizes of a few small objects. */
   public static LoadOperation createPreload(Session session, SnapshotPoint point, long[] oids) {
-    return createPrefetch(session, point, oids).limitBytes(new ByteLimit(2 << 20));
+    LoadOperation operation = createPrefetch(session, point, oids);
+    operation.preload = true;
+    return operation.limitBytes(new ByteLimit(2 << 20));
+  }
+
+  boolean isPreload() {
+    return preload;
   }
 
   boolean isAdmittedToCache() {

@@ -79,7 +79,9 @@ final class LoadRequest implements Link.ReplyHandler {
       for (int index = 0; index < oids.length; index++) {
         oids[index] = fills.get(index).oid;
       }
-      session.counters.readRequests.increment();
+      if (!owner.isPreload()) {
+        session.counters.readRequests.increment();
+      }
       link.reads.sendRequest(new Load(snapshotTid, oids), background, oids.length, this);
     }
   }

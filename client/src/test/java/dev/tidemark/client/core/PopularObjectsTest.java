@@ -119,6 +119,7 @@ class PopularObjectsTest extends ScriptedSession {
     expectHit(begin(), 3, 5);
     expectMiss(begin(), Y, 20);
     assertThat(getStatistics().preloadedCount()).isEqualTo(2);
+    assertThat(getStatistics().readRequestCount()).isEqualTo(2);
   }
 
   @Test

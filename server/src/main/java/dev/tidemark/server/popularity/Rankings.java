@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +47,7 @@ final class Rankings {
   }
 
   void addReport(Subscription subscription, ReadReport report) {
-    Reader reader = getReader(subscription);
-    if (!reader.assigned) {
-      reader.assignGroup(findBestGroup(report.oids()));
-    }
+    Reader reader = getReader(subscription, report);
     reader.retentionBytes = report.retentionBytes();
     int sampledCount = 0;
     for (long read : report.oids()) {
@@ -63,9 +59,7 @@ final class Rankings {
     }
     int totalCount = Math.max(sampledCount, report.readCount());
     reader.addReads(sampledCount, totalCount);
-    if (reader.group != null) {
-      reader.group.addReads(sampledCount, totalCount);
-    }
+    reader.group.addReads(sampledCount, totalCount);
   }
 
   void recordWrite(long oid) {
@@ -105,24 +99,23 @@ final class Rankings {
         member.subscription.setSelection(
             ranking.getObjectCount() == 0 || member.getTierMask() == 0
                 ? null
-                : new Selection(group.index, ranking, member.getTierMask()));
+                : group.createSelection(ranking, member.getTierMask()));
       }
       if (ranking.getObjectCount() > 0) {
-        selections.add(new Selection(group.index, ranking, tierMask));
+        selections.add(group.createSelection(ranking, tierMask));
       }
     }
-    listMembers(null).forEach(reader -> reader.subscription.setSelection(null));
     return selections;
   }
 
-  private Reader getReader(Subscription subscription) {
+  private Reader getReader(Subscription subscription, ReadReport report) {
     Reader reader = readersById.get(subscription.readerId);
     if (reader == null || reader.subscription != subscription) {
       do {
         lastReaderId = lastReaderId % LastReaders.MAX_READER_ID + 1;
       } while (readersById.containsKey(lastReaderId));
       subscription.readerId = lastReaderId;
-      reader = new Reader(lastReaderId, subscription);
+      reader = new Reader(lastReaderId, subscription, findBestGroup(report.oids()));
       readersById.put(lastReaderId, reader);
     }
     return reader;
@@ -137,8 +130,8 @@ final class Rankings {
       reader.addNeighbor(previousReaderId);
     }
     ReaderGroup group = reader.group;
-    if (group != null && !group.recordRead(oid, reader) && shared && entryCount < maxEntryCount) {
-      group.addObject(oid);
+    if (!group.recordRead(oid, reader) && shared && entryCount < maxEntryCount) {
+      group.addObject(oid, previousReaderId);
       var _ = group.recordRead(oid, reader);
       entryCount++;
     }
@@ -161,7 +154,8 @@ final class Rankings {
   private void regroupReaders() {
     List<ReaderGroup> takenGroups = new ArrayList<>();
     List<List<Reader>> newClusters = new ArrayList<>();
-    for (List<Reader> cluster : ReaderClusters.findClusters(List.copyOf(readersById.values()))) {
+    for (List<Reader> cluster :
+        ReaderClusters.findClusters(List.copyOf(readersById.values()), MAX_GROUP_COUNT)) {
       ReaderGroup group =
           groups.stream()
               .filter(other -> !takenGroups.contains(other) && countMembers(cluster, other) > 0)
@@ -176,7 +170,9 @@ final class Rankings {
     }
     for (List<Reader> cluster : newClusters) {
       ReaderGroup group = createGroup();
-      cluster.forEach(reader -> reader.assignGroup(group));
+      if (group != null) {
+        cluster.forEach(reader -> reader.assignGroup(group));
+      }
     }
   }
 
@@ -204,10 +200,8 @@ final class Rankings {
     return group;
   }
 
-  private List<Reader> listMembers(@Nullable ReaderGroup group) {
-    return readersById.values().stream()
-        .filter(reader -> Objects.equals(reader.group, group))
-        .toList();
+  private List<Reader> listMembers(ReaderGroup group) {
+    return readersById.values().stream().filter(reader -> reader.group == group).toList();
   }
 
   private static long countMembers(List<Reader> cluster, ReaderGroup group) {

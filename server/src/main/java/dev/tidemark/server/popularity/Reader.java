@@ -1,7 +1,6 @@
 package dev.tidemark.server.popularity;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** What one client reads, and so which tiers repay their cost. Confined to the tracker's rounds. */
 final class Reader {
@@ -24,11 +23,7 @@ final class Reader {
 
   final int id;
   final Subscription subscription;
-  @Nullable ReaderGroup group;
-
-  /** Whether {@link #group} has been chosen. It is null also if no group was free. */
-  boolean assigned;
-
+  ReaderGroup group;
   long retentionBytes;
 
   /** A ring of the clients that had last read this client's rarely read objects. */
@@ -44,7 +39,8 @@ final class Reader {
 
   private long tierMask;
 
-  Reader(int id, Subscription subscription) {
+  Reader(int id, Subscription subscription, ReaderGroup group) {
+    this.group = group;
     this.id = id;
     this.subscription = subscription;
   }
@@ -57,8 +53,7 @@ final class Reader {
     return Arrays.copyOf(neighborIds, (int) Math.min(addedNeighborCount, MAX_NEIGHBOR_COUNT));
   }
 
-  void assignGroup(@Nullable ReaderGroup newGroup) {
-    assigned = true;
+  void assignGroup(ReaderGroup newGroup) {
     if (group != newGroup) {
       group = newGroup;
       Arrays.fill(tierReadCounts, 0);

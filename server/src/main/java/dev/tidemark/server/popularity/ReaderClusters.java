@@ -20,6 +20,12 @@ final class ReaderClusters {
   private static final int MIN_EDGE_COUNT = 32;
   private static final int MAX_PASS_COUNT = 8;
 
+  /** Many small clusters of equal size would take turns in the few groups. */
+  private static final int MAX_READERS_PER_MEMBER = 32;
+
+  private static final Comparator<List<Reader>> LARGEST_FIRST =
+      Comparator.comparingInt(cluster -> -cluster.size());
+
   private final int[][] edges;
   private final int[] inDegrees;
   private final int[] labels;
@@ -56,8 +62,11 @@ final class ReaderClusters {
     totalDegree = Arrays.stream(labelDegrees).sum();
   }
 
-  /** Returns the clusters, the largest first. A client with too few edges is in none. */
-  static List<List<Reader>> findClusters(List<Reader> readers) {
+  /**
+   * Returns up to {@code maxCount} clusters, the largest first. The small ones are merged into one,
+   * and a client with too few edges is in none.
+   */
+  static List<List<Reader>> findClusters(List<Reader> readers, int maxCount) {
     ReaderClusters graph = new ReaderClusters(readers);
     boolean moved = true;
     for (int pass = 0; pass < MAX_PASS_COUNT && moved; pass++) {
@@ -74,10 +83,21 @@ final class ReaderClusters {
             .add(readers.get(index));
       }
     }
-    return clustersByLabel.values().stream()
-        .filter(cluster -> cluster.size() > 1)
-        .sorted(Comparator.comparingInt(cluster -> -cluster.size()))
-        .toList();
+    List<List<Reader>> clusters = new ArrayList<>();
+    List<Reader> remainder = new ArrayList<>();
+    int minSize = Math.max(2, readers.size() / MAX_READERS_PER_MEMBER);
+    for (List<Reader> cluster : clustersByLabel.values().stream().sorted(LARGEST_FIRST).toList()) {
+      if (cluster.size() >= minSize && clusters.size() < maxCount - 1) {
+        clusters.add(cluster);
+      } else {
+        remainder.addAll(cluster);
+      }
+    }
+    if (remainder.size() > 1) {
+      clusters.add(remainder);
+    }
+    clusters.sort(LARGEST_FIRST);
+    return clusters;
   }
 
   /** Returns whether the client's label has changed. */

@@ -1,12 +1,14 @@
 package dev.tidemark.server.popularity;
 
 import dev.tidemark.protocol.Message.PopularOids;
+import dev.tidemark.protocol.Message.ReadReport;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Counts the reads and writes of the objects that one set of similar clients shares, and ranks them
@@ -33,6 +35,9 @@ final class ReaderGroup {
   private static final double HALF_LIFE_SECONDS = 180;
   private static final float MIN_RANKED_READ_COUNT = 2.5f;
 
+  /** The least number of an object's readers, relative to what evenly spread reads would give. */
+  private static final float MIN_READER_FRACTION = 0.25f;
+
   /** A count is cut to this fraction once reads stay below this fraction of what it predicts. */
   private static final float SHIFT_FRACTION = 0.25f;
 
@@ -47,6 +52,7 @@ final class ReaderGroup {
 
   /** The totals of one tier's objects. */
   static final class Tier {
+    int objectCount;
     long sizeBytes;
     double readCount;
     int roundWriteCount;
@@ -55,6 +61,10 @@ final class ReaderGroup {
   private static final class Entry {
     final long oid;
     long announcedMillis;
+
+    /** One bit for each reader, by its ID. */
+    long readerBits;
+
     float readCount;
     float writeCount;
     float readDeficit;
@@ -93,8 +103,9 @@ final class ReaderGroup {
   }
 
   /** Starts to count {@code oid}, with the read that another client has reported. */
-  void addObject(long oid) {
+  void addObject(long oid, int previousReaderId) {
     Entry entry = new Entry(oid);
+    entry.readerBits = getReaderBit(previousReaderId);
     if (entriesByOid.putIfAbsent(oid, entry) == null) {
       entry.roundReadCount++;
       roundReadCount++;
@@ -110,6 +121,7 @@ final class ReaderGroup {
     }
     entry.roundReadCount++;
     roundReadCount++;
+    entry.readerBits |= getReaderBit(reader.id);
     if (entry.tier != Ranking.NO_TIER) {
       reader.addTierRead(entry.tier);
     }
@@ -161,6 +173,7 @@ final class ReaderGroup {
       entriesByOid.trim(2 * entries.size());
     }
     for (Tier tier : tiers) {
+      tier.objectCount = 0;
       tier.sizeBytes = 0;
       tier.readCount = 0;
     }
@@ -169,8 +182,23 @@ final class ReaderGroup {
             * Math.max(1, reportedReadCount / Math.max(1, sampledReadCount))
             / Math.max(1, readerCount);
     for (Entry entry : entries) {
-      assignTier(entry, nowMillis, maxWritesPerRead, sizes);
+      assignTier(entry, nowMillis, readerCount, maxWritesPerRead, sizes);
     }
+  }
+
+  /** Returns the cost of preloading {@code tierMask}, as {@link ReadReport#preloadedBytes}. */
+  private long sumPreloadBytes(long tierMask) {
+    return IntStream.range(0, tiers.length)
+        .filter(tier -> (tierMask >>> tier & 1) != 0)
+        .mapToLong(
+            tier ->
+                tiers[tier].sizeBytes
+                    + (long) tiers[tier].objectCount * ReadReport.PRELOAD_OVERHEAD_BYTES)
+        .sum();
+  }
+
+  Selection createSelection(Ranking ranking, long tierMask) {
+    return new Selection(index, ranking, tierMask, sumPreloadBytes(tierMask));
   }
 
   /** Returns the objects of the tiers in {@code tierMask}, and ends the round. */
@@ -207,12 +235,28 @@ final class ReaderGroup {
     entry.roundReadCount = 0;
   }
 
+  /** Returns false if a few clients make all the reads, so that the others would gain nothing. */
+  private static boolean isWidelyRead(Entry entry, int readerCount) {
+    float bitCount = Math.min(readerCount, Long.SIZE);
+    float expectedBitCount = bitCount * entry.readCount / (bitCount + entry.readCount);
+    return Long.bitCount(entry.readerBits) >= MIN_READER_FRACTION * expectedBitCount;
+  }
+
+  private static long getReaderBit(int readerId) {
+    return 1L << (readerId % Long.SIZE);
+  }
+
   private void assignTier(
-      Entry entry, long nowMillis, double maxWritesPerRead, LongToIntFunction sizes) {
+      Entry entry,
+      long nowMillis,
+      int readerCount,
+      double maxWritesPerRead,
+      LongToIntFunction sizes) {
     boolean ranked = entry.tier != Ranking.NO_TIER;
     boolean eligible =
         entry.readCount >= (ranked ? MIN_RANKED_READ_COUNT / 2 : MIN_RANKED_READ_COUNT)
-            && entry.writeCount <= entry.readCount * maxWritesPerRead * (ranked ? 2 : 1);
+            && entry.writeCount <= entry.readCount * maxWritesPerRead * (ranked ? 2 : 1)
+            && isWidelyRead(entry, readerCount);
     if (eligible && entry.sizeBytes == UNKNOWN_SIZE) {
       entry.sizeBytes = sizes.applyAsInt(entry.oid);
     }
@@ -236,6 +280,7 @@ final class ReaderGroup {
     if (entry.tier > previousTier || nowMillis - entry.announcedMillis >= repeatMillis) {
       entry.announcedMillis = nowMillis;
     }
+    tiers[entry.tier].objectCount++;
     tiers[entry.tier].sizeBytes += recordBytes;
     tiers[entry.tier].readCount += entry.readCount;
   }

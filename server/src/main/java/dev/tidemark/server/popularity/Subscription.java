@@ -24,6 +24,14 @@ public final class Subscription {
   /** A longer batch, or more unsent bytes than this, shows that the client is behind. */
   private static final int MAX_BACKLOG_BYTES = 32 << 10;
 
+  /**
+   * A client may preload its selection once, and a little more. Then it earns about one object for
+   * ten reads, so that a ranking that never settles costs little, and that for its best objects.
+   */
+  private static final double MAX_PRELOAD_DEBT_FACTOR = 1.25;
+
+  private static final int PRELOAD_BYTES_PER_READ = 512;
+
   private static final int NO_GROUP = -1;
 
   /** Confined to the tracker's rounds. */
@@ -33,6 +41,7 @@ public final class Subscription {
   private final Connection connection;
   private final TokenBucket pushRate;
   private final Ranking.Cursor[] cursors = new Ranking.Cursor[Ranking.TIER_COUNT];
+  private long preloadDebtBytes;
   private int cursorGroupIndex = NO_GROUP;
   private volatile @Nullable Selection selection;
   private volatile boolean closed;
@@ -46,8 +55,15 @@ public final class Subscription {
   /** Queues {@code report} for the next round, and announces the OIDs that the client lacks. */
   public void acceptReport(ReadReport report) {
     boolean mayPreload = tracker.addReport(this, report, getNanos());
+    long earnedBytes = (long) Math.max(0, report.readCount()) * PRELOAD_BYTES_PER_READ;
+    preloadDebtBytes =
+        Math.max(0, preloadDebtBytes + Math.max(0, report.preloadedBytes()) - earnedBytes);
     Selection current = selection;
-    if (current != null && mayPreload && !report.preloading() && hasSpareBandwidth()) {
+    if (current != null
+        && mayPreload
+        && preloadDebtBytes <= MAX_PRELOAD_DEBT_FACTOR * current.preloadBytes()
+        && !report.preloading()
+        && hasSpareBandwidth()) {
       long[] oids = takeUnannouncedOids(current);
       if (oids.length > 0) {
         connection.send(0, new PopularOids(oids, oids.length == MAX_ANNOUNCED_OIDS));
