@@ -121,12 +121,17 @@ class NodePrefetchTest {
   @Test
   void aPrefetchedNodeThatWasSupersededIsNotUsed() {
     restartServer(1 << 16);
-    for (int round = 0; round < 150; round++) {
-      logCommit(createWrites(3, 4));
-      long tid = Math.max(1, appliedCount - random.nextInt(3));
-      store.readRequiredNodes(tid, createWrites(3, 2));
-      applyNextCommit();
-    }
+    random.setSeed(2);
+    logCommit(createWrites(1, 2000));
+    applyNextCommit();
+    // The same keys again, whose leaves have been evicted.
+    random.setSeed(2);
+    Map<Long, MapWrite> writes = createWrites(1, 3);
+
+    store.readRequiredNodes(appliedCount - 1, writes);
+    logCommit(writes);
+    applyNextCommit();
+
     assertStoresMatch();
   }
 
