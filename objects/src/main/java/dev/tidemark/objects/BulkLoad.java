@@ -24,6 +24,9 @@ final class BulkLoad<T> {
   /** A transaction remembers this many lookups of unique keys. */
   private static final int MAX_BATCH_SIZE = 4096;
 
+  /** {@code firstIndex} is the position of the first value in the stream. */
+  private record Batch<T>(long firstIndex, List<T> values) {}
+
   /** The first {@code valueCount} values of a batch are done. */
   private record Result(int valueCount, int insertedCount, long sizeBytes) {}
 
@@ -34,6 +37,9 @@ final class BulkLoad<T> {
   private final IndexedCollection<T> collection;
   private final @Nullable Index<T, ?, ?> identityIndex;
   private final LongAdder insertedCount = new LongAdder();
+
+  /** Only the thread that reads the stream uses it. */
+  private long takenCount;
 
   /** Follows what the last transaction could hold. */
   private volatile int batchSize = FIRST_BATCH_SIZE;
@@ -50,44 +56,47 @@ final class BulkLoad<T> {
 
   /** Returns the number of inserted members. */
   long insertValues(Iterator<? extends T> values, BatchWorkers workers) {
-    workers.<List<T>>processBatches(() -> takeBatch(values), this::insertBatch);
+    // Only this thread can refuse a call inside a transaction, and must do so before any commit.
+    Batch<T> first = takeBatch(values);
+    if (first != null) {
+      insertBatch(first);
+      workers.<Batch<T>>processBatches(() -> takeBatch(values), this::insertBatch);
+    }
     return insertedCount.sum();
   }
 
-  private @Nullable List<T> takeBatch(Iterator<? extends T> values) {
+  private @Nullable Batch<T> takeBatch(Iterator<? extends T> values) {
     List<T> batch = new ArrayList<>();
     for (int count = batchSize; count > 0 && values.hasNext(); count--) {
       batch.add(Objects.requireNonNull(values.next(), "values has a null element"));
     }
-    return batch.isEmpty() ? null : batch;
+    takenCount += batch.size();
+    return batch.isEmpty() ? null : new Batch<>(takenCount - batch.size(), batch);
   }
 
-  private void insertBatch(List<T> batch) {
-    for (int next = 0; next < batch.size(); ) {
-      List<T> remaining = batch.subList(next, batch.size());
+  private void insertBatch(Batch<T> batch) {
+    List<T> values = batch.values();
+    for (int next = 0; next < values.size(); ) {
+      Batch<T> remaining = new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
       Result result = database.run(transaction -> insertPrefix(transaction, remaining));
       next += result.valueCount();
       insertedCount.add(result.insertedCount());
       // A slightly smaller batch rarely needs a second transaction.
-      long fittingCount =
-          7L
-              * BatchWorkers.TARGET_COMMIT_BYTES
-              / 8
-              * result.valueCount()
-              / (result.sizeBytes() + 1);
+      long batchBytes = BatchWorkers.TARGET_COMMIT_BYTES * 7L / 8;
+      long fittingCount = batchBytes * result.valueCount() / (result.sizeBytes() + 1);
       batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), 1, MAX_BATCH_SIZE);
     }
   }
 
-  private Result insertPrefix(ObjectTransaction transaction, List<T> values) {
+  private Result insertPrefix(ObjectTransaction transaction, Batch<T> batch) {
     transaction.unwrap().setPriority(Priority.BATCH).setCacheAdmission(false);
     CollectionVersion version =
         CollectionVersion.getVersion(transaction, collection.definitions.oid());
     version.checkWritable();
     StoredIndex identity =
         identityIndex == null ? null : version.getCompleteIndex(transaction, identityIndex);
-    List<Candidate> candidates = loadUniqueKeys(transaction, version, values);
-    long firstOid = transaction.unwrap().allocateOids(candidates.size());
+    List<Candidate> candidates = loadUniqueKeys(transaction, version, batch);
+    long firstOid = 0;
     int valueCount = 0;
     int createdCount = 0;
     long dataBytes = 0;
@@ -96,11 +105,18 @@ final class BulkLoad<T> {
             && dataBytes + getEntryBytes(transaction) < BatchWorkers.TARGET_COMMIT_BYTES;
         valueCount++) {
       Candidate candidate = candidates.get(valueCount);
-      T value = values.get(valueCount);
+      T value = batch.values().get(valueCount);
       dataBytes += candidate.dataBytes();
-      if (identity == null || !isPresent(transaction, identity, candidate)) {
-        long oid = firstOid + createdCount++;
-        transaction.createAt(oid, value, MemberWriter.createForNewMember(version, oid));
+      try {
+        if (identity == null || !isPresent(transaction, identity, candidate)) {
+          if (createdCount == 0) {
+            firstOid = transaction.unwrap().allocateOids(candidates.size() - valueCount);
+          }
+          long oid = firstOid + createdCount++;
+          transaction.createAt(oid, value, MemberWriter.createForNewMember(version, oid));
+        }
+      } catch (IllegalArgumentException | SchemaException e) {
+        throw describeFailure(batch.firstIndex() + valueCount, e);
       }
     }
     return new Result(valueCount, createdCount, dataBytes + getEntryBytes(transaction));
@@ -108,7 +124,8 @@ final class BulkLoad<T> {
 
   /** Looks up the unique keys of as many of {@code values} as a transaction can hold, together. */
   private List<Candidate> loadUniqueKeys(
-      ObjectTransaction transaction, CollectionVersion version, List<T> values) {
+      ObjectTransaction transaction, CollectionVersion version, Batch<T> batch) {
+    List<T> values = batch.values();
     List<StoredIndex> uniqueIndexes =
         version.indexes.stream()
             .filter(index -> index.getDefinition().kind() == Kind.UNIQUE)
@@ -116,11 +133,15 @@ final class BulkLoad<T> {
     List<Candidate> candidates = new ArrayList<>();
     long dataBytes = 0;
     while (candidates.size() < values.size() && dataBytes < BatchWorkers.TARGET_COMMIT_BYTES) {
-      T value = collection.castMember(values.get(candidates.size()));
-      byte[] data =
-          database.codec.encodeObject(value, null, null, transaction.fieldLossCheck).data();
-      candidates.add(new Candidate(data.length, computeKeys(version, uniqueIndexes, data)));
-      dataBytes += data.length;
+      try {
+        T value = collection.castMember(values.get(candidates.size()));
+        byte[] data =
+            database.codec.encodeObject(value, null, null, transaction.fieldLossCheck).data();
+        candidates.add(new Candidate(data.length, computeKeys(version, uniqueIndexes, data)));
+        dataBytes += data.length;
+      } catch (IllegalArgumentException | SchemaException e) {
+        throw describeFailure(batch.firstIndex() + candidates.size(), e);
+      }
     }
     for (StoredIndex index : uniqueIndexes) {
       List<byte[]> keys =
@@ -165,6 +186,14 @@ final class BulkLoad<T> {
               .formatted(identity.name()));
     }
     return transaction.openMap(identity.getHandle()).findEntry(key) != null;
+  }
+
+  /** A value has no OID yet by which the caller could find it. */
+  private static RuntimeException describeFailure(long index, RuntimeException cause) {
+    String message = "At index %s of values: %s".formatted(index, cause.getMessage());
+    return cause instanceof SchemaException
+        ? new SchemaException(message, cause)
+        : new IllegalArgumentException(message, cause);
   }
 
   private static long getEntryBytes(ObjectTransaction transaction) {

@@ -94,8 +94,11 @@ class BulkLoadTest {
         .hasMessageContaining("bySection is not");
     assertThatThrownBy(() -> stories.insertAbsent(BY_SLUG, Stream.of(new Story(null, 0, ""))))
         .hasMessageContaining("null key in the index bySlug");
-    assertThatThrownBy(() -> stories.insertAll(Stream.of(new Story("s".repeat(600), 0, ""))))
-        .hasMessageContainingAll("bySlug", "the limit is");
+    Stream<Story> longSlug = Stream.of(createStory(0), new Story("s".repeat(600), 0, ""));
+    assertThatThrownBy(() -> stories.insertAll(longSlug))
+        .hasMessageContainingAll("At index 1 of values", "bySlug", "the limit is");
+    assertThatThrownBy(() -> database.run(_ -> stories.insertAll(streamStories(1000))))
+        .hasMessageContaining("inside another run");
     assertIndexesMatch(stories, 0);
   }
 
