@@ -29,9 +29,9 @@ public interface MapWriter extends MapReader {
   void clear();
 
   /**
-   * Like {@link #clear}, but of a large map of sorted runs the commit removes only a bounded part,
-   * so that repeating it empties a map of any size. This transaction's own reads show no stored
-   * entry.
+   * Like {@link #clear}, but of a large map the commit removes only a bounded part, so that
+   * repeating it empties a map of any size. This transaction's own reads show no stored entry, and
+   * its commit is refused if it writes a key of the map afterwards.
    */
   void discard();
 

@@ -77,7 +77,8 @@ final class BulkLoad<T> {
   private void insertBatch(Batch<T> batch) {
     List<T> values = batch.values();
     for (int next = 0; next < values.size(); ) {
-      Batch<T> remaining = new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
+      Batch<T> remaining =
+          new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
       Result result = database.run(transaction -> insertPrefix(transaction, remaining));
       next += result.valueCount();
       insertedCount.add(result.insertedCount());

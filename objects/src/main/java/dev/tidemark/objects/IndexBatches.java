@@ -179,13 +179,9 @@ final class IndexBatches {
         transaction
             .openMap(dropped.getHandle())
             .openCursor(KeyInterval.ALL, false, new FetchHint(MAX_BATCH_KEYS, 0));
-    List<byte[]> keys = EntryStreams.streamCursor(cursor, MAX_BATCH_KEYS, TreeEntry::key).toList();
-    if (keys.size() == MAX_BATCH_KEYS) {
-      boolean isRunMap =
-          transaction.unwrap().loadVersion(dropped.getHandle().rootOid()).kind()
-              == ObjectKind.RUN_ROOT;
-      transaction.writeProtectedMap(
-          dropped.getHandle(), isRunMap ? MapWriter::discard : map -> keys.forEach(map::remove));
+    if (EntryStreams.streamCursor(cursor, MAX_BATCH_KEYS, TreeEntry::key).count()
+        == MAX_BATCH_KEYS) {
+      transaction.writeProtectedMap(dropped.getHandle(), MapWriter::discard);
       return false;
     }
     transaction.writeProtectedMap(dropped.getHandle(), MapWriter::delete);
