@@ -14,6 +14,7 @@ import dev.tidemark.storage.run.RunStore;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeEnvelopes;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.RequiredNodes;
 import dev.tidemark.tree.TreeNode;
@@ -42,7 +43,12 @@ public final class NodeCachingStore extends ForwardingObjectStore {
 
   private static final int RECORD_HEADER_BYTES = 48;
   private static final int MAX_BUILT_VERSIONS = 4096;
-  private static final int CAPACITY_BYTES_PER_BUILT_VERSION = 1 << 20;
+  private static final int CAPACITY_BYTES_PER_BUILT_VERSION = 64 << 10;
+
+  /**
+   * A node above twice the default size may use only one slot of the built versions in this many.
+   */
+  private static final int SLOTS_PER_LARGE_NODE = 16;
 
   /** The part of the capacity that holds {@link PrefetchedNodes}. */
   private static final int PREFETCH_DIVISOR = 8;
@@ -307,6 +313,9 @@ public final class NodeCachingStore extends ForwardingObjectStore {
     CachedNode cached = selection.node();
     long startTid = selection.startTid();
     int index = Math.floorMod(HashCommon.mix(cached.oid * 31 + startTid), builtVersions.length());
+    if (cached.base.getSizeBytes() + selection.patchBytes() > 2 * NodeLimits.DEFAULT_NODE_BYTES) {
+      index -= index % SLOTS_PER_LARGE_NODE;
+    }
     BuiltVersion built = builtVersions.getAcquire(index);
     if (built == null || built.oid != cached.oid || built.startTid != startTid) {
       TreeNode node = cached.createNode(selection.patchBytes());
