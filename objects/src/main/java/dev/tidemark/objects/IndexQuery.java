@@ -38,6 +38,9 @@ public final class IndexQuery<T, K, V> {
   /** No stored key is this long, so longer bounds select the same entries when cut to it. */
   private static final int MAX_BOUND_BYTES = 512;
 
+  /** The members of a longer list are loaded in one stream afterwards, not a reply at a time. */
+  private static final int MAX_FETCHED_MEMBERS = 256;
+
   /** What may follow a key: no component or character starts with 0xff. */
   private static final KeyInterval ALL_SUFFIXES =
       new KeyInterval(Encoded.NO_DATA, createPrefixEnd(Encoded.NO_DATA));
@@ -373,12 +376,23 @@ public final class IndexQuery<T, K, V> {
 
   private List<TreeEntry> readEntries(int referenceDepth, int maxCount) {
     try (var _ = snapshot.enterCall()) {
-      EntryCursor cursor = openCursor(referenceDepth, maxCount);
+      int firstCount =
+          referenceDepth > fetchDepth ? Math.min(maxCount, MAX_FETCHED_MEMBERS) : maxCount;
       List<TreeEntry> entries = new ArrayList<>();
-      for (TreeEntry entry; entries.size() < maxCount && (entry = cursor.readNext()) != null; ) {
-        entries.add(entry);
+      int expectedCount = maxCount == Integer.MAX_VALUE ? maxCount : firstCount;
+      addEntries(openCursor(referenceDepth, expectedCount), firstCount, entries);
+      if (entries.size() == firstCount && firstCount < maxCount) {
+        int remainingCount = maxCount == Integer.MAX_VALUE ? maxCount : maxCount - firstCount;
+        IndexQuery<T, K, V> rest = after(new IndexEntry<>(index, entries.getLast()));
+        addEntries(rest.openCursor(0, remainingCount), maxCount, entries);
       }
       return entries;
+    }
+  }
+
+  private static void addEntries(EntryCursor cursor, int maxSize, List<TreeEntry> entries) {
+    for (TreeEntry entry; entries.size() < maxSize && (entry = cursor.readNext()) != null; ) {
+      entries.add(entry);
     }
   }
 

@@ -159,6 +159,22 @@ class JoinTest {
         .isEqualTo(2);
   }
 
+  @Test
+  void longListContinuesAfterTheMembersThatItsEntriesBring() {
+    createSite(false);
+    Site reader = new Site(name, false);
+    try (ObjectSnapshot snapshot = reader.database.begin()) {
+      var all = reader.articles.select(snapshot, reader.byWord);
+
+      assertThat(all.equalTo("tide").listValues())
+          .map(Article::number)
+          .isEqualTo(IntStream.range(0, ARTICLE_COUNT).boxed().toList());
+      assertThat(all.withBothKeys("tide", "tide").descending().limit(290).listValues())
+          .map(Article::number)
+          .isEqualTo(IntStream.range(10, ARTICLE_COUNT).boxed().toList().reversed());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nestedJoinsRunForEachResult(boolean cached) {
