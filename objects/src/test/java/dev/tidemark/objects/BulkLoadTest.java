@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.BulkFixture.Story;
+import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +37,38 @@ class BulkLoadTest {
         .isLessThan(200);
     assertIndexesMatch(stories, 10_000);
     assertThat(stories.insertAll(Stream.empty())).isZero();
+  }
+
+  @Test
+  void parallelCheckReportsAnAbsentAndASurplusEntry() {
+    stories.insertAll(streamStories(20_000));
+    StoredIndex index = database.read(tx -> tx.get(stories.definitions).findIndex("byWord"));
+    TreeEntry first =
+        database.read(
+            tx -> tx.openMap(index.getHandle()).openCursor(KeyInterval.ALL, false).readNext());
+    TreeEntry last =
+        database.read(
+            tx -> tx.openMap(index.getHandle()).openCursor(KeyInterval.ALL, true).readNext());
+    byte[] surplusKey = last.key().clone();
+    surplusKey[0] = 'z';
+    database.execute(
+        tx ->
+            tx.writeProtectedMap(
+                index.getHandle(),
+                map -> {
+                  map.remove(first.key());
+                  map.put(TreeEntry.ofKey(surplusKey));
+                }));
+
+    IndexReport report = stories.admin.checkIndexes();
+
+    assertThat(report.entryCount()).isEqualTo(100_000);
+    assertThat(report.violations())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(first, last)
+                .map(entry -> MemberEntries.readMemberOid(index.getDefinition(), entry))
+                .map("byWord: the entries of object %s differ from its value"::formatted)
+                .toList());
   }
 
   @Test
