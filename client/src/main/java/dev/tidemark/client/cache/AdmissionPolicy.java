@@ -33,6 +33,9 @@ final class AdmissionPolicy {
   /** Expanding twice as many bytes, of which compression saves half, takes as long as a miss. */
   private static final double EXPANDED_BYTES_PER_MISS = 32 << 10;
 
+  /** The threshold swings widely, and a record expanded at its low would be compressed again. */
+  private static final double MIN_EXPANSION_FREQUENCY = 8;
+
   /** Frequencies saturate, so this one counts as unlimited. */
   private static final double MAX_EXPANSION_FREQUENCY = 64;
 
@@ -66,8 +69,10 @@ final class AdmissionPolicy {
    * take longer than the misses that its extra bytes cause.
    */
   boolean isWorthExpanding(long oid, double margin) {
-    double minFrequency = Math.min(threshold * EXPANDED_BYTES_PER_MISS, MAX_EXPANSION_FREQUENCY);
-    return minFrequency <= margin || (sketch.getFrequency(oid) + 1) * margin >= minFrequency;
+    double minFrequency =
+        Math.clamp(
+            threshold * EXPANDED_BYTES_PER_MISS, MIN_EXPANSION_FREQUENCY, MAX_EXPANSION_FREQUENCY);
+    return (sketch.getFrequency(oid) + 1) * margin >= minFrequency;
   }
 
   void recordKept(int recordBytes) {

@@ -26,8 +26,10 @@ final class RecordForms {
   }
 
   /** Returns the form in which a received {@code envelope} is cached. It never compresses. */
-  byte[] convertReceived(long oid, byte[] envelope) {
-    return policy.isWorthExpanding(oid, 1) ? Compression.expandIfSmall(envelope) : envelope;
+  byte[] convertReceived(long oid, byte[] envelope, boolean spaceIsSpare) {
+    return spaceIsSpare || policy.isWorthExpanding(oid, 1)
+        ? Compression.expandIfSmall(envelope)
+        : envelope;
   }
 
   /** Returns the other form of a record that is being kept, or null if its own form is right. */

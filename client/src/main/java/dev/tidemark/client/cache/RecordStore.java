@@ -71,7 +71,8 @@ final class RecordStore implements AutoCloseable {
   }
 
   byte[] convertEnvelope(long oid, byte[] envelope) {
-    return forms.convertReceived(oid, envelope);
+    return forms.convertReceived(
+        oid, envelope, mainLog.getUsedBytes() < mainLog.getCapacityBytes() / 4 * 3);
   }
 
   /** Returns the new record's location, or {@link RecordLog#NO_ADDRESS} if it is declined. */
