@@ -12,7 +12,9 @@ import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.inspect.CommitFilterOptions;
+import dev.tidemark.protocol.BlobManifest;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -20,6 +22,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import java.time.OffsetDateTime;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,6 +39,10 @@ import picocli.CommandLine.Option;
     description = "Undo commits, by label, writer, time or TID, with one new commit.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class UndoCommand implements Callable<Integer> {
+  /** These commits change no value that a root reaches. */
+  private static final Set<String> HOUSEKEEPING_LABELS =
+      Set.of(BlobManifest.LABEL, GarbageOptions.LABEL, GarbageOptions.REFERENCES_LABEL);
+
   /** {@code tid} is null after a dry run. */
   record Result(@Nullable Long tid, String firstTime, String lastTime, UndoSummary summary) {}
 
@@ -109,7 +116,9 @@ final class UndoCommand implements Callable<Integer> {
         since == null
             ? history.listLatestCommits(maxTid, filter)
             : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
-    return commits.mapToLong(CommitSummary::getTid);
+    return commits
+        .filter(commit -> !HOUSEKEEPING_LABELS.contains(commit.details().label()))
+        .mapToLong(CommitSummary::getTid);
   }
 
   private Result undoCommits(TidemarkClient client, ObjectTransaction transaction, long[] tids) {

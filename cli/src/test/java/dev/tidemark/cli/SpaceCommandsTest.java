@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -122,6 +123,16 @@ class SpaceCommandsTest {
       }
       checkDatabase(copy);
     }
+  }
+
+  @Test
+  void undoByTimeSkipsTheCommitsOfChunksAndCollections() throws IOException {
+    Instant startTime = client.findCommit(client.getLastTid()).orElseThrow().time();
+    runOn(server, "gc", "--keep=0s");
+    storeVideo(ObjectDatabase.open(client, Video.class));
+
+    assertThat(runOn(server, "undo", "--since", startTime)).contains("Undid 1 commits");
+    checkDatabase(server);
   }
 
   @Test

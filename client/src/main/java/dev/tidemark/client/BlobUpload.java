@@ -22,7 +22,7 @@ public interface BlobUpload extends AutoCloseable {
   /** Returns the number of bytes written so far. */
   long getSizeBytes();
 
-  /** Discards the bytes, unless a commit has created a blob from them. */
+  /** Discards the bytes, unless a saved or still open transaction has created a blob from them. */
   @Override
   void close();
 }

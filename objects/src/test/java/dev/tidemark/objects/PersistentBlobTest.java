@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.GarbageOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -20,6 +21,8 @@ final class PersistentBlobTest {
   @RegisterExtension static final TestDatabase DATABASE = new TestDatabase();
 
   private static final int CHUNK_COUNT = 48;
+
+  record Empty() {}
 
   record Video(String title, PersistentBlob content) {}
 
@@ -44,36 +47,44 @@ final class PersistentBlobTest {
 
   @Test
   void scansAndFeedsLoadNoChunk() throws IOException {
-    ObjectDatabase database = DATABASE.openDatabase(Video.class);
-    long startTid = database.getClient().getLastTid();
-    long firstOid = createVideo(database).oid();
-    Ref<Video> kept = createVideo(database);
-    database.execute(tx -> tx.setRoot("video", kept));
+    ObjectDatabase database = DATABASE.openDatabase(Video.class, Empty.class);
+    TidemarkClient client = database.getClient();
+    collectAllVideos(database);
+    long startTid = client.getLastTid();
+    Ref<Video> video = createVideo(database);
+
+    long missCount = client.getStatistics().missCount();
+    try (ObjectScan<Video> scan = database.openScan(database.planScan(), Video.class)) {
+      assertThat(scan.readBatch()).extracting(ObjectScan.Item::reference).containsExactly(video);
+      assertThat(scan.readBatch()).isEmpty();
+    }
+    assertThat(readFeed(database, startTid)).containsExactly(Map.entry(video, true));
+    assertThat(client.getStatistics().missCount() - missCount).isLessThan(CHUNK_COUNT);
+
+    startTid = client.getLastTid();
+    collectAllVideos(database);
+    missCount = client.getStatistics().missCount();
+    assertThat(readFeed(database, startTid)).containsExactly(Map.entry(video, false));
+    // It loads the absence of each chunk, but not the version before.
+    assertThat(client.getStatistics().missCount() - missCount).isLessThan(2 * CHUNK_COUNT);
+  }
+
+  private static void collectAllVideos(ObjectDatabase database) {
+    database.execute(tx -> tx.setRoot("empty", tx.create(new Empty())));
     database
         .getClient()
         .collectGarbage(GarbageOptions.DEFAULT.withSnapshotTid(Long.MAX_VALUE), _ -> {});
-    ObjectDatabase reader = DATABASE.openDatabase(Video.class);
+  }
 
-    try (ObjectScan<Video> scan = reader.openScan(reader.planScan(), Video.class)) {
-      assertThat(scan.readBatch()).extracting(ObjectScan.Item::reference).containsExactly(kept);
-      assertThat(scan.readBatch()).isEmpty();
-    }
-    assertThat(reader.getClient().getStatistics().missCount()).isLessThan(CHUNK_COUNT);
-
-    Map<Long, Boolean> existenceByOid = new HashMap<>();
-    long missCount = reader.getClient().getStatistics().missCount();
-    try (ChangeFeed<Video> feed = reader.changesSince(startTid, Video.class)) {
+  /** Returns whether each reported video exists. */
+  private static Map<Ref<Video>, Boolean> readFeed(ObjectDatabase database, long afterTid) {
+    Map<Ref<Video>, Boolean> existence = new HashMap<>();
+    try (ChangeFeed<Video> feed = database.changesSince(afterTid, Video.class)) {
       for (var batch = feed.readBatch(); !batch.isEmpty(); batch = feed.readBatch()) {
-        batch.forEach(item -> existenceByOid.put(item.reference().oid(), item.value().isPresent()));
+        batch.forEach(item -> existence.put(item.reference(), item.value().isPresent()));
       }
     }
-    assertThat(existenceByOid)
-        .containsEntry(firstOid, false)
-        .containsEntry(kept.oid(), true)
-        .hasSizeLessThan(CHUNK_COUNT);
-    // The deleted chunks are loaded as absences, each at most twice.
-    assertThat(reader.getClient().getStatistics().missCount() - missCount)
-        .isLessThan(3 * CHUNK_COUNT);
+    return existence;
   }
 
   private Ref<Video> createVideo(ObjectDatabase database) throws IOException {

@@ -76,7 +76,7 @@ public final class GcCommand implements Callable<Integer> {
           case WAITING -> "Waiting for another run";
           case MARKING ->
               formatCounts(
-                  "Marking: read %,d of at most %,d objects",
+                  "Marking: read %,d objects; the database has %,d",
                   report.tracedCount(), report.objectCount());
           case RETIRING -> "Retiring the garbage";
           case SWEEPING, DONE ->

@@ -96,6 +96,9 @@ public final class Compression {
    * lists, which only a read of that object reports.
    */
   public static long[] findValidReferences(byte[] envelope) {
+    if (Envelope.getKind(envelope) == ObjectKind.BLOB) {
+      return AddedReferences.NONE; // Its chunks bypass the cache.
+    }
     long[] oids = findShortReferenceList(envelope);
     return oids != null
         ? oids

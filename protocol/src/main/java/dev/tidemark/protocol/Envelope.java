@@ -3,6 +3,7 @@ package dev.tidemark.protocol;
 import dev.tidemark.base.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
@@ -120,6 +121,15 @@ public final class Envelope {
     int count = readReferenceCount(references);
     var _ = viewData(ByteBuffer.wrap(envelope));
     return LongStream.range(0, count).map(_ -> Varints.get(references));
+  }
+
+  /** Like {@link #getReferencedOids(ByteBuffer)}, without an array. Returns the list's length. */
+  public static int visitReferencedOids(ByteBuffer envelope, LongConsumer visitor) {
+    int count = readReferenceCount(envelope);
+    for (int index = 0; index < count; index++) {
+      visitor.accept(Varints.get(envelope));
+    }
+    return count;
   }
 
   private static int readReferenceCount(ByteBuffer envelope) {

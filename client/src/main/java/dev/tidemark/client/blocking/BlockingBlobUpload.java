@@ -38,6 +38,7 @@ final class BlockingBlobUpload implements BlobUpload {
   private final List<byte[]> unsentEnvelopes = new ArrayList<>();
   private final OutputStream stream = new ChunkingStream();
   private @Nullable ChunkUploader uploader;
+  private @Nullable BlockingTransaction lastTransaction;
   private State state = State.WRITING;
   private byte[] buffer = EMPTY;
   private int bufferedBytes;
@@ -60,7 +61,10 @@ final class BlockingBlobUpload implements BlobUpload {
 
   @Override
   public void close() {
-    if (uploader != null && state != State.COMMITTED && state != State.CLOSED) {
+    boolean mayBeCommitted =
+        state == State.COMMITTED
+            || (lastTransaction != null && !lastTransaction.snapshot.isClosed());
+    if (uploader != null && !mayBeCommitted && state != State.CLOSED) {
       uploader.expireUpload();
     }
     state = State.CLOSED;
@@ -78,6 +82,7 @@ final class BlockingBlobUpload implements BlobUpload {
     if (uploader != null) {
       uploader.deleteUploadObject(transaction);
     }
+    lastTransaction = transaction;
     transaction.afterCommit(_ -> state = State.COMMITTED);
     long[] chunkOids = uploader == null ? AddedReferences.NONE : uploader.listChunkOids();
     return new BlobManifest(sizeBytes, CHUNK_BYTES, chunkOids, buffer).encodeEnvelope();

@@ -238,6 +238,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   }
 
   private void trimHistory(long requestedTid, Consumer<PrimaryReply> reply) {
+    collector.dropPausedRunBefore(requestedTid);
     long horizonTid =
         collector.limitHorizon(
             Math.min(requestedTid, horizonPolicy.getPinnedTid(scheduler.getNanos())));

@@ -119,6 +119,35 @@ final class BlobTest {
   }
 
   @Test
+  void uploadMayBeClosedBeforeItsTransactionCommits() throws IOException {
+    byte[] content = createContent(CHUNK_BYTES);
+    try (Transaction transaction = client.begin()) {
+      long oid;
+      try (BlobUpload upload = client.uploadBlob(new ByteArrayInputStream(content))) {
+        oid = transaction.createBlob(upload);
+      }
+      // This batch commit follows any that the close has started.
+      createBlob(client, content);
+      transaction.commit();
+
+      assertThat(readRange(client, oid, 0, Long.MAX_VALUE)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void preloadStopsAtABlob() throws IOException {
+    long oid = createBlob(client, createContent(20_000));
+    try (TidemarkClient other = server.createClientBuilder().connect();
+        ReadTransaction snapshot = other.beginLatest()) {
+      snapshot.preload(2, oid);
+
+      long chunkOid = snapshot.loadVersion(oid).referencedOids()[0];
+      snapshot.preload(2, oid);
+      assertThat(snapshot.findCachedStartTid(chunkOid)).isZero();
+    }
+  }
+
+  @Test
   void uploadServesEachAttemptButOnlyOneCommit() throws IOException {
     byte[] content = createContent(CHUNK_BYTES);
     try (BlobUpload upload = client.uploadBlob(new ByteArrayInputStream(content))) {

@@ -74,6 +74,16 @@ public final class GarbageCollector {
     return horizonTid;
   }
 
+  /**
+   * Keeps a run that nobody awaits from delaying a trim of the history up to {@code horizonTid}.
+   */
+  public void dropPausedRunBefore(long horizonTid) {
+    CollectionRun active = findActiveRun();
+    if (active != null && active.isPaused() && active.getReport().snapshotTid() < horizonTid) {
+      dropRun(active);
+    }
+  }
+
   public PrimaryReply answerRequest(CollectGarbage request) {
     CollectionRun active = findActiveRun();
     CollectionRun own = runsById.get(request.runId());

@@ -42,14 +42,7 @@ final class GarbageSearch {
     this.store = context.getStore();
     this.snapshotTid = snapshotTid;
     markedTid = context.getState().getLastTid();
-    marker =
-        new Marker(
-            store,
-            context.validation().changeLog(),
-            snapshotTid,
-            markedTid,
-            options.importedReferencesVerified(),
-            context.getTraceStepOids());
+    marker = new Marker(context, snapshotTid, markedTid, options.importedReferencesVerified());
   }
 
   /** Does one step, and returns whether the pass is complete. */

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Marks what the roots reach (G1), in bounded steps. One thread uses it at a time.
@@ -49,6 +50,7 @@ final class Marker {
 
   private final StoreReader store;
   private final ChangeLog changeLog;
+  private final BooleanSupplier isOpen;
   private final long snapshotTid;
   private final boolean importedReferencesVerified;
   private final int stepOids;
@@ -67,18 +69,17 @@ final class Marker {
   private long tracedCount;
 
   Marker(
-      StoreReader store,
-      ChangeLog changeLog,
+      CollectionContext context,
       long snapshotTid,
       long startTid,
-      boolean importedReferencesVerified,
-      int stepOids) {
-    this.store = store;
-    this.changeLog = changeLog;
+      boolean importedReferencesVerified) {
+    this.store = context.getStore();
+    this.changeLog = context.validation().changeLog();
+    this.isOpen = context.isOpen();
+    this.stepOids = context.getTraceStepOids();
     this.snapshotTid = snapshotTid;
     this.startTid = startTid;
     this.importedReferencesVerified = importedReferencesVerified;
-    this.stepOids = stepOids;
     readTid = snapshotTid;
   }
 
@@ -204,6 +205,10 @@ final class Marker {
   }
 
   private void traceObject(Version current) {
+    // A step of large objects would otherwise delay the server's shutdown.
+    if (!isOpen.getAsBoolean()) {
+      throw new RefusalException("The primary has changed");
+    }
     tracedCount++;
     markTargets(current);
     if (current.startTid() > snapshotTid) {
@@ -222,17 +227,14 @@ final class Marker {
     }
     byte[] envelope = Compression.expand(stored);
     ByteBuffer remainder = ByteBuffer.wrap(envelope);
-    long[] targets;
+    int targetCount;
     try {
-      targets = Envelope.getReferencedOids(remainder);
+      targetCount = Envelope.visitReferencedOids(remainder, this::markObject);
     } catch (IllegalArgumentException | BufferUnderflowException _) {
       throw createRefusal(version, "has a malformed reference list", "Store it again");
     }
-    if (targets.length == 0) {
+    if (targetCount == 0) {
       checkEmptyList(version, envelope, remainder);
-    }
-    for (long oid : targets) {
-      markObject(oid);
     }
     if (Envelope.getKind(envelope) == ObjectKind.BLOB_UPLOAD) {
       UploadManifest.decodeEnvelope(envelope).streamOids().forEach(this::markObject);

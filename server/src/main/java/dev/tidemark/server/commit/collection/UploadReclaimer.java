@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,7 @@ public final class UploadReclaimer {
           long nextOid;
           try {
             nextOid = store.visitIndexPage(firstOid, this::addIfUpload);
-          } catch (DamagedRecordException _) {
+          } catch (DamagedRecordException | UncheckedIOException _) {
             context.validation().damagedRecordCount().increment();
             return this::reclaimNext;
           }
@@ -104,7 +105,7 @@ public final class UploadReclaimer {
     Version version;
     try {
       version = store.load(uploadOid, context.getState().getLastTid());
-    } catch (DamagedRecordException _) {
+    } catch (DamagedRecordException | UncheckedIOException _) {
       context.validation().damagedRecordCount().increment();
       return List.of();
     }
