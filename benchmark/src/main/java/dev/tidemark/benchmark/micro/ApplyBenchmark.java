@@ -50,7 +50,7 @@ import java.util.concurrent.Executors;
  * which is one second at scale 20, and ends with a checkpoint. The figures cover the second half of
  * the rounds.
  *
- * <p>Arguments: DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT. With 0
+ * <p>Arguments: DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT [churn]. With 0
  * articles, a round is instead 50 commits of 20,000 random keys, as a batch job writes them, and is
  * printed by itself.
  */
@@ -70,6 +70,7 @@ public final class ApplyBenchmark {
   private long appliedCount;
   private long keyCount;
   private long applyNanos;
+ private long maxEntryNanos;
   private long allocatedBytes;
 
   /** Of all threads, while apply runs. */
@@ -92,9 +93,10 @@ public final class ApplyBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 6 || !List.of("tree", "runs").contains(arguments[1])) {
+ boolean hasChurn = arguments.length == 7 && arguments[6].equals("churn");
+ if (arguments.length != (hasChurn ? 7 : 6) || !List.of("tree", "runs").contains(arguments[1])) {
       throw new IllegalArgumentException(
-          "Expected the arguments DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT");
+          "Expected the arguments DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT [churn]");
     }
     Path directory = Path.of(arguments[0]);
     int articleCount = Integer.parseInt(arguments[2]);
@@ -107,7 +109,7 @@ public final class ApplyBenchmark {
               changeLog,
               Long.parseLong(arguments[4]) << 20,
               NodeWorkers.create(pool, Integer.parseInt(arguments[5])));
-      PostingWorkload workload = new PostingWorkload(Math.max(1, articleCount));
+      PostingWorkload workload = new PostingWorkload(Math.max(1, articleCount), hasChurn);
       benchmark.loadArticles(
           workload,
           articleCount,
@@ -142,12 +144,15 @@ public final class ApplyBenchmark {
 
   private void runRounds(PostingWorkload workload, int roundCount) throws IOException {
     long startBytes = 0;
+ long startDiskBytes = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {
         keyCount = 0;
         applyNanos = 0;
         allocatedBytes = 0;
         cpuSeconds = 0;
+ maxEntryNanos = 0;
+ startDiskBytes = ProcessCounters.readCounter("io", "read_bytes");
         startBytes = ProcessCounters.readCounter("io", "wchar");
       }
       List<byte[]> entries = new ArrayList<>();
@@ -161,13 +166,12 @@ public final class ApplyBenchmark {
       takeCheckpoint();
     }
     System.out.printf(
-        "mix: %d keys; per key %.3f us, %.3f us of CPU, %d bytes written, %d bytes allocated; store %d MB%n",
+        "mix: %d keys; per key %.3f us, %.3f us of CPU, %d bytes written, %d read from the disk, %d allocated; longest commit %.1f ms; store %d MB, %d OIDs%n",
         keyCount,
         applyNanos / 1e3 / keyCount,
         cpuSeconds * 1e6 / keyCount,
         (ProcessCounters.readCounter("io", "wchar") - startBytes) / keyCount,
-        allocatedBytes / keyCount,
-        store.getSizeBytes() / 1_000_000);
+        (ProcessCounters.readCounter("io", "read_bytes") - startDiskBytes) / keyCount, allocatedBytes / keyCount, maxEntryNanos / 1e6, store.getSizeBytes() / 1_000_000, machine.getState().getNextOid());
   }
 
   private void runBatchRounds(int roundCount) {
@@ -254,7 +258,11 @@ public final class ApplyBenchmark {
     allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
     cpuSeconds -= ProcessCounters.getCpuSeconds();
     applyNanos -= System.nanoTime();
-    entries.forEach(entry -> machine.apply(new LogPosition(1, ++appliedCount), entry));
+    for (byte[] entry : entries) {
+      long startNanos = System.nanoTime();
+      machine.apply(new LogPosition(1, ++appliedCount), entry);
+      maxEntryNanos = Math.max(maxEntryNanos, System.nanoTime() - startNanos);
+    }
     applyNanos += System.nanoTime();
     cpuSeconds += ProcessCounters.getCpuSeconds();
     allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();

@@ -5,6 +5,7 @@ import dev.tidemark.tree.KeyOperations.Kind;
 import dev.tidemark.tree.KeyOperations.Operation;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
@@ -18,7 +19,10 @@ import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
-/** The operations of the {@code publishing} workload on its word index. */
+/**
+ * The operations of the {@code publishing} workload on its word index. With <i>churn</i>, the
+ * vocabulary grows, and articles are also deleted and redated.
+ */
 final class PostingWorkload {
   static final int WORD_COUNT = 100_000;
   private static final int WORD_BYTES = 7;
@@ -29,9 +33,18 @@ final class PostingWorkload {
   private final DiscreteSampler editedRanks;
   private final List<int[]> articles = new ArrayList<>();
   private final int initialArticleCount;
+  private final boolean hasChurn;
+
+  /** The position of each article's date among all dates. */
+  private final IntArrayList dateIndexes = new IntArrayList();
+
+  private int dateCount;
+  private int lastWord = WORD_COUNT;
+  private int oldestArticle;
   private long entryCount;
 
-  PostingWorkload(int initialArticleCount) {
+  PostingWorkload(int initialArticleCount, boolean hasChurn) {
+ this.hasChurn = hasChurn;
     this.initialArticleCount = initialArticleCount;
     editedRanks = RejectionInversionZipfSampler.of(provider, initialArticleCount, 0.6);
   }
@@ -40,13 +53,25 @@ final class PostingWorkload {
     return entryCount;
   }
 
-  /** Of 1,150 commits, 1,000 are edits, 138 publications and 12 re-indexes. */
+  /**
+   * Of 1,150 commits, 1,000 are edits, 138 publications and 12 re-indexes. Churn adds 35 deletions of
+   * the oldest article, 35 of one of the newest 100, and 30 moves of an article to the present date.
+   */
   KeyOperations createMixedCommit() {
-    int choice = random.nextInt(1150);
+    int choice = random.nextInt(hasChurn ? 1250 : 1150);
+    if (choice >= 1150 && choice < 1220) {
+      return deleteArticle(choice < 1185 ? oldestArticle++ : articles.size() - 1 - random.nextInt(100));
+    }
     if (choice < 138) {
       return createPublications(1);
     }
     int article = Math.floorMod(HashCommon.mix(editedRanks.sample()), initialArticleCount);
+    if (articles.get(article).length == 0) {
+      return KeyOperations.of(List.of());
+    }
+    if (choice >= 1220) {
+      return redateArticle(article);
+    }
     int[] text = choice < 150 ? createText() : articles.get(article).clone();
     for (int count = random.nextInt(1, 6); count > 0; count--) {
       text[random.nextInt(text.length)] = words.sample();
@@ -60,14 +85,37 @@ final class PostingWorkload {
     List<Operation> operations = new ArrayList<>();
     for (int count = 0; count < articleCount; count++) {
       articles.add(createText());
+ dateIndexes.add(dateCount++);
       addChanges(articles.size() - 1, new int[0], articles.getLast(), operations);
     }
     return sortOperations(operations);
   }
 
+  private KeyOperations deleteArticle(int article) {
+    List<Operation> operations = new ArrayList<>();
+    addChanges(article, articles.set(article, new int[0]), new int[0], operations);
+    return sortOperations(operations);
+  }
+
+  private KeyOperations redateArticle(int article) {
+    List<Operation> operations = new ArrayList<>();
+    addChanges(article, articles.get(article), new int[0], operations);
+    dateIndexes.set(article, dateCount++);
+    addChanges(article, new int[0], articles.get(article), operations);
+    return sortOperations(operations);
+  }
+
+  /** With churn, one word in 20 is new or one of the 1,000 newest. */
+  private int sampleWord() {
+    if (!hasChurn || random.nextInt(20) > 0) {
+      return words.sample();
+    }
+    return random.nextBoolean() ? ++lastWord : lastWord - random.nextInt(1000);
+  }
+
   private int[] createText() {
     int length = (int) Math.ceil(350 * Math.exp(0.6 * random.nextGaussian() - 0.18));
-    return IntStream.generate(words::sample).limit(length).toArray();
+    return IntStream.generate(this::sampleWord).limit(length).toArray();
   }
 
   private void addChanges(int article, int[] oldText, int[] newText, List<Operation> operations) {
@@ -87,10 +135,10 @@ final class PostingWorkload {
   }
 
   /** The word, a terminator, the time of publication and the article. */
-  private static byte[] createKey(int word, int article) {
+  private byte[] createKey(int word, int article) {
     return ByteBuffer.allocate(WORD_BYTES + 1 + Long.BYTES + Integer.BYTES)
         .put(createPrefix(word))
-        .putLong(1_800_000_000_000_000L + article * 7_246L)
+        .putLong(1_800_000_000_000_000L + dateIndexes.getInt(article) * 7_246L)
         .putInt(article)
         .array();
   }

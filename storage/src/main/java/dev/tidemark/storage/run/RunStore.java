@@ -161,7 +161,7 @@ public final class RunStore {
     return count.sum();
   }
 
-  public long getCacheBytes() {
+  long getCacheBytes() {
     return cache.getSizeBytes();
   }
 
