@@ -43,7 +43,7 @@ public interface MapReader {
    * Checks the stored tree, and passes each of its nodes to {@code visitor}. Nodes are shared with
    * the {@link NodeCache}, and must not be modified.
    *
-   * @throws TidemarkException naming the first invalid node
+   * @throws TidemarkException naming the first invalid node, or the root of a map of sorted runs
    */
   void checkStructure(TreeChecker.Visitor visitor);
 

@@ -70,7 +70,7 @@ public final class ApplyBenchmark {
   private long appliedCount;
   private long keyCount;
   private long applyNanos;
- private long maxEntryNanos;
+  private long maxEntryNanos;
   private long allocatedBytes;
 
   /** Of all threads, while apply runs. */
@@ -93,8 +93,8 @@ public final class ApplyBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
- boolean hasChurn = arguments.length == 7 && arguments[6].equals("churn");
- if (arguments.length != (hasChurn ? 7 : 6) || !List.of("tree", "runs").contains(arguments[1])) {
+    boolean hasChurn = arguments.length == 7 && arguments[6].equals("churn");
+    if (arguments.length != (hasChurn ? 7 : 6) || !List.of("tree", "runs").contains(arguments[1])) {
       throw new IllegalArgumentException(
           "Expected the arguments DIRECTORY tree|runs ARTICLE_COUNT ROUND_COUNT CACHE_MIB CORE_COUNT [churn]");
     }
@@ -144,15 +144,15 @@ public final class ApplyBenchmark {
 
   private void runRounds(PostingWorkload workload, int roundCount) throws IOException {
     long startBytes = 0;
- long startDiskBytes = 0;
+    long startDiskBytes = 0;
     for (int round = 0; round < roundCount; round++) {
       if (round == roundCount / 2) {
         keyCount = 0;
         applyNanos = 0;
         allocatedBytes = 0;
         cpuSeconds = 0;
- maxEntryNanos = 0;
- startDiskBytes = ProcessCounters.readCounter("io", "read_bytes");
+        maxEntryNanos = 0;
+        startDiskBytes = ProcessCounters.readCounter("io", "read_bytes");
         startBytes = ProcessCounters.readCounter("io", "wchar");
       }
       List<byte[]> entries = new ArrayList<>();
@@ -171,7 +171,11 @@ public final class ApplyBenchmark {
         applyNanos / 1e3 / keyCount,
         cpuSeconds * 1e6 / keyCount,
         (ProcessCounters.readCounter("io", "wchar") - startBytes) / keyCount,
-        (ProcessCounters.readCounter("io", "read_bytes") - startDiskBytes) / keyCount, allocatedBytes / keyCount, maxEntryNanos / 1e6, store.getSizeBytes() / 1_000_000, machine.getState().getNextOid());
+        (ProcessCounters.readCounter("io", "read_bytes") - startDiskBytes) / keyCount,
+        allocatedBytes / keyCount,
+        maxEntryNanos / 1e6,
+        store.getSizeBytes() / 1_000_000,
+        machine.getState().getNextOid());
   }
 
   private void runBatchRounds(int roundCount) {

@@ -44,7 +44,7 @@ final class PostingWorkload {
   private long entryCount;
 
   PostingWorkload(int initialArticleCount, boolean hasChurn) {
- this.hasChurn = hasChurn;
+    this.hasChurn = hasChurn;
     this.initialArticleCount = initialArticleCount;
     editedRanks = RejectionInversionZipfSampler.of(provider, initialArticleCount, 0.6);
   }
@@ -54,13 +54,15 @@ final class PostingWorkload {
   }
 
   /**
-   * Of 1,150 commits, 1,000 are edits, 138 publications and 12 re-indexes. Churn adds 35 deletions of
-   * the oldest article, 35 of one of the newest 100, and 30 moves of an article to the present date.
+   * Of 1,150 commits, 1,000 are edits, 138 publications and 12 re-indexes. Churn adds 35 deletions
+   * of the oldest article, 35 of one of the newest 100, and 30 moves of an article to the present
+   * date.
    */
   KeyOperations createMixedCommit() {
     int choice = random.nextInt(hasChurn ? 1250 : 1150);
     if (choice >= 1150 && choice < 1220) {
-      return deleteArticle(choice < 1185 ? oldestArticle++ : articles.size() - 1 - random.nextInt(100));
+      return deleteArticle(
+          choice < 1185 ? oldestArticle++ : articles.size() - 1 - random.nextInt(100));
     }
     if (choice < 138) {
       return createPublications(1);
@@ -85,7 +87,7 @@ final class PostingWorkload {
     List<Operation> operations = new ArrayList<>();
     for (int count = 0; count < articleCount; count++) {
       articles.add(createText());
- dateIndexes.add(dateCount++);
+      dateIndexes.add(dateCount++);
       addChanges(articles.size() - 1, new int[0], articles.getLast(), operations);
     }
     return sortOperations(operations);

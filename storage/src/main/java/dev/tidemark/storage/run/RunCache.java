@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,23 +17,20 @@ final class RunCache {
   private static final int ENTRY_BYTES = 256;
 
   /**
-   * An OID has one entry for its newest known version and one for an older one, so that readers of
-   * an old snapshot do not displace what all others need. So has a table for its generations.
+   * An OID has one entry for an open version and one for a superseded one, so that readers of an
+   * old snapshot do not displace what all others need.
    */
-  private enum Role {
-    OPEN_VERSION,
-    CLOSED_VERSION,
-    NEWEST_TABLE,
-    OLDER_TABLE;
+  private record ObjectKey(long oid, boolean isOpen) {}
 
-    @SuppressWarnings("EnumOrdinal") // It only keeps the keys apart.
-    long computeKey(long oid) {
-      return oid + ((long) ordinal() << 56);
+  /** The contents of a table that is not {@code isOwned} must be validated at each use. */
+  private record TableKey(long firstOid, int capacity, long generation, boolean isOwned) {
+    TableKey(LogTable table, boolean isOwned) {
+      this(table.firstOid(), table.capacity(), table.generation(), isOwned);
     }
   }
 
   private static final class Entry {
-    final long key;
+    final Object key;
     final long startTid;
     final long endTid;
     final Object value;
@@ -43,7 +41,7 @@ final class RunCache {
     /** A lost update only changes the order of eviction. */
     boolean referenced;
 
-    Entry(long key, long startTid, long endTid, Object value, long sizeBytes) {
+    Entry(Object key, long startTid, long endTid, Object value, long sizeBytes) {
       this.key = key;
       this.startTid = startTid;
       this.endTid = endTid;
@@ -61,7 +59,7 @@ final class RunCache {
 
   private final StoreReader store;
   private final long capacityBytes;
-  private final Map<Long, Entry> entriesByKey = new ConcurrentHashMap<>();
+  private final Map<Object, Entry> entriesByKey = new ConcurrentHashMap<>();
   private final SequencedSet<Entry> evictionOrder = new LinkedHashSet<>();
   private long sizeBytes;
 
@@ -72,21 +70,21 @@ final class RunCache {
 
   /** Returns the decoded version of {@code oid} at {@code tid}, which the store has applied. */
   @Nullable Object findObject(long oid, long tid) {
-    Entry open = entriesByKey.get(Role.OPEN_VERSION.computeKey(oid));
+    Entry open = entriesByKey.get(new ObjectKey(oid, true));
     if (open != null && open.startTid <= tid && store.getCurrentTid(oid) == open.startTid) {
       return open.useValue();
     }
-    Entry closed = entriesByKey.get(Role.CLOSED_VERSION.computeKey(oid));
+    Entry closed = entriesByKey.get(new ObjectKey(oid, false));
     return closed != null && closed.startTid <= tid && tid < closed.endTid
         ? closed.useValue()
         : null;
   }
 
-  synchronized void addObject(Version version, Object decoded, int decodedBytes) {
-    Role role = version.endTid() == Version.OPEN ? Role.OPEN_VERSION : Role.CLOSED_VERSION;
+  void addObject(Version version, Object decoded, int decodedBytes) {
+
     addEntry(
         new Entry(
-            role.computeKey(version.oid()),
+            new ObjectKey(version.oid(), version.endTid() == Version.OPEN),
             version.startTid(),
             version.endTid(),
             decoded,
@@ -94,7 +92,7 @@ final class RunCache {
   }
 
   @Nullable TableContents findTable(LogTable table) {
-    Entry entry = findTableEntry(table);
+    Entry entry = entriesByKey.get(new TableKey(table, true));
     return entry == null ? null : (TableContents) entry.useValue();
   }
 
@@ -104,9 +102,27 @@ final class RunCache {
     return contents != null ? contents : addTable(table);
   }
 
+  /**
+   * Returns the contents at {@code tid} of a table that an import wrote. Until its handover any
+   * slot may change, so nothing is appended to contents once they are shared.
+   */
+  TableContents getImportedTable(LogTable table, long tid, Consumer<TableContents> loader) {
+    TableKey key = new TableKey(table, false);
+    Entry entry = entriesByKey.get(key);
+    if (entry != null
+        && entry.useValue() instanceof TableContents cached
+        && cached.isCurrentAt(tid, table, store)) {
+      return cached;
+    }
+    TableContents contents = new TableContents(table);
+    loader.accept(contents);
+    addEntry(new Entry(key, 0, 0, contents, contents.getSizeBytes()));
+    return contents;
+  }
+
   /** Accounts for the slots that were appended to the contents of {@code table}. */
   synchronized void updateTableSize(LogTable table) {
-    Entry entry = findTableEntry(table);
+    Entry entry = entriesByKey.get(new TableKey(table, true));
     if (entry != null) {
       long newBytes = ENTRY_BYTES + ((TableContents) entry.value).getSizeBytes();
       sizeBytes += newBytes - entry.sizeBytes;
@@ -115,57 +131,35 @@ final class RunCache {
     }
   }
 
+  synchronized void removeTable(LogTable table) {
+    unlinkEntry(entriesByKey.remove(new TableKey(table, true)));
+  }
+
   synchronized long getSizeBytes() {
     return sizeBytes;
   }
 
   private synchronized TableContents addTable(LogTable table) {
     TableContents contents = findTable(table);
-    if (contents != null) {
-      return contents;
-    }
-    contents = new TableContents(table);
-    Entry newest = entriesByKey.get(Role.NEWEST_TABLE.computeKey(table.firstOid()));
-    if (newest != null && newest.startTid > table.generation()) {
-      addTableEntry(Role.OLDER_TABLE, table.firstOid(), table.generation(), contents);
-      return contents;
-    }
-    addTableEntry(Role.NEWEST_TABLE, table.firstOid(), table.generation(), contents);
-    if (newest != null) {
-      // Snapshots from just before the flush still read it.
-      addTableEntry(
-          Role.OLDER_TABLE, table.firstOid(), newest.startTid, (TableContents) newest.value);
+    if (contents == null) {
+      contents = new TableContents(table);
+      addEntry(new Entry(new TableKey(table, true), 0, 0, contents, contents.getSizeBytes()));
     }
     return contents;
   }
 
-  private void addTableEntry(Role role, long firstOid, long generation, TableContents contents) {
-    addEntry(
-        new Entry(
-            role.computeKey(firstOid),
-            generation,
-            generation + 1,
-            contents,
-            contents.getSizeBytes()));
-  }
-
-  private @Nullable Entry findTableEntry(LogTable table) {
-    Entry entry = entriesByKey.get(Role.NEWEST_TABLE.computeKey(table.firstOid()));
-    if (entry == null || entry.startTid != table.generation()) {
-      entry = entriesByKey.get(Role.OLDER_TABLE.computeKey(table.firstOid()));
-    }
-    return entry != null && entry.startTid == table.generation() ? entry : null;
-  }
-
-  private void addEntry(Entry entry) {
-    Entry replaced = entriesByKey.put(entry.key, entry);
-    if (replaced != null) {
-      evictionOrder.remove(replaced);
-      sizeBytes -= replaced.sizeBytes;
-    }
+  private synchronized void addEntry(Entry entry) {
+    unlinkEntry(entriesByKey.put(entry.key, entry));
     evictionOrder.addLast(entry);
     sizeBytes += entry.sizeBytes;
     evictEntries();
+  }
+
+  private void unlinkEntry(@Nullable Entry entry) {
+    if (entry != null) {
+      evictionOrder.remove(entry);
+      sizeBytes -= entry.sizeBytes;
+    }
   }
 
   private void evictEntries() {

@@ -22,6 +22,7 @@ record RunLimits(int blockBytes, int bufferBytes, int maxRunCount, int maxChildC
   static final int MAX_MERGES_PER_TICK = 3;
 
   private static final int MIN_SLOT_COUNT = 4;
+  private static final int MIN_DIRECT_BYTES = 1024;
 
   static RunLimits fromNodeBytes(int maxNodeBytes) {
     int nodeBytes = Math.min(maxNodeBytes, NodeLimits.DEFAULT_NODE_BYTES);
@@ -36,6 +37,11 @@ record RunLimits(int blockBytes, int bufferBytes, int maxRunCount, int maxChildC
   /** Returns the size of operations at which a table is sealed. */
   int getTableBytes() {
     return bufferBytes / 4;
+  }
+
+  /** Returns the size from which a write becomes runs at once, which saves writing it twice. */
+  int getDirectBytes() {
+    return Math.max(getTableBytes(), MIN_DIRECT_BYTES);
   }
 
   /** Returns the size at which a large write continues in the next slot. */

@@ -1,6 +1,7 @@
 package dev.tidemark.storage.run;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What apply keeps of one run map between commits. All of it can be read or computed again. */
@@ -17,6 +18,8 @@ final class RunMapState {
 
   /** The input of {@link #tasks}, which bounds their results. */
   long taskBytes;
+
+  List<LogTable> lastFlushedTables = List.of();
 
   RunMapState(RunRoot root) {
     this.root = root;

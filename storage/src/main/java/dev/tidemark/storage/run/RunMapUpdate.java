@@ -76,20 +76,51 @@ final class RunMapUpdate {
     return new RunMapState(root);
   }
 
-  /** Writes {@code operations} into the next slots, and starts new tables as needed. */
+  /** Writes {@code operations} into the next slots, or as runs if they would fill a table. */
   void appendOperations(RunMapState state, KeyOperations operations) {
     RunLimits limits = RunLimits.fromNodeBytes(state.root.maxNodeBytes());
-    for (int start = 0, end; start < operations.getCount(); start = end) {
+    // Runs must follow all tables, and a forced recovery may be unable to flush one.
+    if (operations.data().length >= limits.getDirectBytes() && !skipsDamage) {
+      appendRuns(state, operations, limits);
+      return;
+    }
+    for (KeyOperations part : splitOperations(operations, limits.getSlotBytes())) {
       if (state.slotCount == state.root.tables().getLast().capacity()
           || state.tableBytes >= limits.getTableBytes()) {
-        advanceTick(state, limits);
+        advanceTick(state, limits, null);
       }
-      int found =
-          Arrays.binarySearch(
-              operations.offsets(), operations.offsets()[start] + limits.getSlotBytes());
-      end = Math.min(operations.getCount(), found >= 0 ? found : -found - 1);
-      appendSlot(state, operations.sliceOperations(start, end));
+      appendSlot(state, part);
     }
+  }
+
+  /** The operations are sorted already. Each run takes a tick, so that the merges keep pace. */
+  private void appendRuns(RunMapState state, KeyOperations operations, RunLimits limits) {
+    int sizeBytes = operations.data().length;
+    List<KeyOperations> parts =
+        splitOperations(
+            operations, Math.ceilDiv(sizeBytes, Math.max(1, sizeBytes / limits.getTableBytes())));
+    RunMerger.Result[] results = new RunMerger.Result[parts.size()];
+    runs.parallelReads.forEachIndex(
+        results.length,
+        index ->
+            results[index] =
+                new RunMerger(createReader(RunReader.Mode.MERGING), limits)
+                    .mergeSlots(List.of(parts.get(index))));
+    for (RunMerger.Result result : results) {
+      advanceTick(state, limits, result);
+    }
+  }
+
+  /** Each part but the last has at least {@code partBytes}. */
+  private static List<KeyOperations> splitOperations(KeyOperations operations, int partBytes) {
+    List<KeyOperations> parts = new ArrayList<>(1);
+    for (int start = 0, end; start < operations.getCount(); start = end) {
+      int found =
+          Arrays.binarySearch(operations.offsets(), operations.offsets()[start] + partBytes);
+      end = Math.min(operations.getCount(), found >= 0 ? found : -found - 1);
+      parts.add(operations.sliceOperations(start, end));
+    }
+    return parts;
   }
 
   private void appendSlot(RunMapState state, KeyOperations operations) {
@@ -114,8 +145,13 @@ final class RunMapUpdate {
     }
   }
 
-  /** Seals the newest table, installs what is due, and starts further merges and a new table. */
-  private void advanceTick(RunMapState state, RunLimits limits) {
+  /**
+   * Seals the newest table, installs what is due, and starts further merges and a new table.
+   *
+   * @param directRun not null for operations that bypass the tables, all of which are then due
+   */
+  private void advanceTick(
+      RunMapState state, RunLimits limits, RunMerger.@Nullable Result directRun) {
     RunRoot root = state.root;
     long tick = root.tick() + 1;
     RunReader reader = createReader(RunReader.Mode.BLOCKING);
@@ -124,10 +160,16 @@ final class RunMapUpdate {
     List<LogTable> tables = new ArrayList<>(root.tables());
     tables.add(tables.removeLast().withSealedCount(state.slotCount));
     List<LogTable> flushedTables = new ArrayList<>();
-    while (tables.size() > RunLimits.FLUSH_DELAY_TICKS
-        && tryFlushTable(state, tables.getFirst(), editor, limits)) {
+    int keptCount = directRun == null ? RunLimits.FLUSH_DELAY_TICKS : 0;
+    while (tables.size() > keptCount && tryFlushTable(state, tables.getFirst(), editor, limits)) {
       flushedTables.add(tables.removeFirst());
     }
+    if (directRun != null) {
+      editor.installFlush(directRun);
+    }
+    // Snapshots from just before this tick still read the table that it flushes.
+    state.lastFlushedTables.forEach(runs.cache::removeTable);
+    state.lastFlushedTables = flushedTables;
     tables.add(replaceTables(flushedTables, limits.computeSlotCount(tick), tick));
 
     List<Merge> merges = new ArrayList<>();

@@ -5,7 +5,6 @@ import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run map at one snapshot. */
@@ -15,15 +14,20 @@ final class RunMapView implements MapView {
   private final List<TableContents> tables = new ArrayList<>();
   private int lookupCount;
 
-  /** {@code tableSource} returns contents that hold the table's first slots, or none. */
-  RunMapView(RunReader reader, Function<LogTable, TableContents> tableSource) {
+  /** {@code isOwned} is false from an import until its handover. */
+  RunMapView(RunReader reader, RunCache cache, boolean isOwned) {
     this.reader = reader;
     RunRoot root = reader.readRoot();
     top = root.top();
     for (LogTable table : root.tables()) {
-      TableContents contents = tableSource.apply(table);
-      reader.completeTable(table, contents);
-      tables.add(contents);
+      if (isOwned) {
+        tables.add(cache.getOrAddTable(table));
+        reader.completeTable(table, tables.getLast());
+      } else {
+        tables.add(
+            cache.getImportedTable(
+                table, reader.getTid(), contents -> reader.completeTable(table, contents)));
+      }
     }
   }
 

@@ -48,6 +48,11 @@ final class RunMerger {
     for (long oid : missingOids) {
       slots.add(reader.readSlot(oid).operations());
     }
+    return mergeSlots(slots);
+  }
+
+  /** Makes one run of {@code slots}, which are the oldest first, or none if they are empty. */
+  Result mergeSlots(List<KeyOperations> slots) {
     copyOperations(
         mergeSources(
             slots.stream().<OperationSource>map(slot -> new SlotSource(slot, false)).toList()),

@@ -38,7 +38,7 @@ public final class RunStore {
   /** For each map, the inputs of started merges that could be neither read nor repaired. */
   private final Map<Long, Set<Long>> damagedInputsByRoot = new ConcurrentHashMap<>();
 
-  /** The maps whose pending merges the {@link RunEvaluator} has started. */
+  /** The maps whose pending merges have started, or whose inputs a vote has read. */
   private final Set<Long> activeRootOids = ConcurrentHashMap.newKeySet();
 
   private final long capacityBytes;
@@ -98,9 +98,7 @@ public final class RunStore {
     if (rootKind == null) {
       return null;
     }
-    // Until the handover after an import, any object may change, and the slots' TIDs have no order.
-    return new RunMapView(
-        reader, rootKind == ObjectKind.RUN_ROOT ? cache::getOrAddTable : TableContents::new);
+    return new RunMapView(reader, cache, rootKind == ObjectKind.RUN_ROOT);
   }
 
   /** Returns the {@code maxNodeBytes} of a run map, which may wait as {@link #findMap} does. */
@@ -132,7 +130,7 @@ public final class RunStore {
       return;
     }
     if (!activeRootOids.contains(rootOid)) {
-      RunMerger.readPendingInputs(new RunReader(this, rootOid, tid, RunReader.Mode.MERGING));
+      readPendingInputs(rootOid, tid);
     }
     for (long oid : damagedInputsByRoot.getOrDefault(rootOid, Set.of())) {
       var _ = store.load(oid, tid);
@@ -159,6 +157,14 @@ public final class RunStore {
         new RunMapWalker(reader, false, _ -> count.increment())
             .visitDeletedObjects(reader.readRoot(), write.action());
     return count.sum();
+  }
+
+  /** After a start many votes wait for this, and only the first reads. */
+  private synchronized void readPendingInputs(long rootOid, long tid) {
+    if (!activeRootOids.contains(rootOid)) {
+      RunMerger.readPendingInputs(new RunReader(this, rootOid, tid, RunReader.Mode.MERGING));
+      activeRootOids.add(rootOid);
+    }
   }
 
   long getCacheBytes() {

@@ -78,6 +78,19 @@ final class TableContents {
     return unused.index == count && store.getCurrentTid(firstOid + count) == unused.startTid;
   }
 
+  /**
+   * Returns whether these are all used slots of {@code table} at {@code tid}, by the store's index.
+   */
+  boolean isCurrentAt(long tid, LogTable table, StoreReader store) {
+    int count = slotCount;
+    for (int index = 0; index < count; index++) {
+      if (slots[index].tid > tid || store.getCurrentTid(firstOid + index) != slots[index].tid) {
+        return false;
+      }
+    }
+    return table.sealedCount() > 0 ? count == table.sealedCount() : isCompleteAt(count, tid, store);
+  }
+
   void recordUnusedSlot(int index, long startTid) {
     unusedSlot = new UnusedSlot(index, startTid);
   }

@@ -24,6 +24,7 @@ import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeNode;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -91,6 +92,21 @@ final class RunMapTest {
     }
     assertThat(removalCount).isLessThan(150);
     assertThat(findNewest(0, 2)).containsExactly(999, 998);
+  }
+
+  @Test
+  void largeWriteBecomesRunsAboveTheEarlierCommits() {
+    addMembers(0, 10);
+    List<Operation> operations = new ArrayList<>(listOperations(9, false));
+    IntStream.range(10, 30).forEach(member -> operations.addAll(listOperations(member, true)));
+
+    var _ = map.update(operations);
+
+    assertThat(map.readRoot().tables()).hasSize(1);
+    assertThat(RunMapState.readState(map.createReader()).slotCount).isZero();
+    assertThat(listKeys())
+        .hasSize(29 * MEMBER_WORD_COUNT)
+        .doesNotContain(ByteBuffer.wrap(createKey(0, 9)));
   }
 
   @Test
@@ -173,6 +189,35 @@ final class RunMapTest {
     assertThatThrownBy(this::listKeys).isInstanceOf(DamagedRecordException.class);
     map.damagedOids.clear();
     assertThat(listKeys()).hasSize((member + 100) * MEMBER_WORD_COUNT);
+  }
+
+  @Test
+  void importedMapReadsItsTablesOnceUntilASlotChanges() {
+    map = new RunMapFixture(512, 1 << 24, Runnable::run);
+    addMembers(0, 102);
+    long ownedTid = map.lastTid;
+    for (long oid : map.listExistingOids().reversed()) {
+      storePlainCopy(oid, ownedTid);
+    }
+    map.restart(false);
+    assertThat(findNewest(0, 1)).containsExactly(101);
+
+    long loadCount = map.loadCount.get();
+    assertThat(findNewest(0, 1)).containsExactly(101);
+    assertThat(map.loadCount.get() - loadCount).as("the root").isEqualTo(1);
+    for (long oid : map.listExistingOids()) {
+      if (map.objects.load(oid, ownedTid).startTid() == ownedTid) {
+        storePlainCopy(oid, ownedTid - 1);
+      }
+    }
+    assertThat(findNewest(0, 1)).containsExactly(100);
+  }
+
+  private void storePlainCopy(long oid, long tid) {
+    byte[] envelope =
+        Compression.expand(Objects.requireNonNull(map.objects.load(oid, tid).envelope()));
+    storeObject(
+        oid, Envelope.encode(Envelope.getData(envelope), Envelope.getReferencedOids(envelope)));
   }
 
   /** An import may store any bytes. A changed map must fail the check, or else work. */
