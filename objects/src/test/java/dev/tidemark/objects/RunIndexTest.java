@@ -13,6 +13,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.TreeEntry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -150,6 +151,33 @@ final class RunIndexTest {
                   assertThat(conflict.getOids()).containsExactly(listRootOids().getFirst()));
     }
     assertThat(database.<List<Note>>read(snapshot -> search(snapshot, "red", "fox"))).hasSize(2);
+  }
+
+  /** The damage is in the store and in its mirror, so nothing can repair it. */
+  @Test
+  void damagedBlockFailsOnlyItsQueriesUntilARebuild() throws IOException {
+    Random random = new Random(1);
+    // So large a commit becomes runs at once. Only a block has this word before a zero.
+    database.run(
+        transaction -> {
+          notes.insert(transaction, new Note(0, "a0 a1damagedword"));
+          for (int time = 1; time < 600; time++) {
+            notes.insert(transaction, new Note(time, createText(random, 3000)));
+          }
+        });
+    server.getServer().getCore().takeCheckpoint();
+    stopServer();
+    SegmentDamage.overwriteText(directory, "1damagedword\0");
+    openCollection();
+
+    assertThatThrownBy(() -> database.read(snapshot -> search(snapshot, "a0", "a1damagedword")))
+        .hasMessageContaining("DAMAGED_RECORD");
+    assertThat(database.<List<Note>>read(snapshot -> search(snapshot, "w7", "w9"))).isNotEmpty();
+
+    CollectionAdmin.open(client, "notes").rebuildIndexes(Set.of("byWord"));
+    assertThat(database.<List<Note>>read(snapshot -> search(snapshot, "a0", "a1damagedword")))
+        .hasSize(1);
+    assertThat(listRootKinds()).containsExactly(ObjectKind.RUN_ROOT);
   }
 
   @Test

@@ -56,7 +56,8 @@ public final class RunEvaluator {
     if (write.action() != MapWrite.Action.UPDATE) {
       forgetMap(rootOid);
       state = update.resetMap(write);
-    } else if (state == null) {
+    }
+    if (state == null && write.operations().getCount() > 0) {
       state = readState(update, rootOid);
     }
     if (state == null) {

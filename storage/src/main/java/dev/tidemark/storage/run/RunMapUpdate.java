@@ -46,7 +46,8 @@ final class RunMapUpdate {
   }
 
   /**
-   * Creates, clears, discards or deletes the map. Returns its new state, or null after a delete.
+   * Creates, clears, discards or deletes the map. Returns its new state, or null after a delete or
+   * a partial discard, which read no table.
    */
   @Nullable RunMapState resetMap(MapWrite write) {
     RunReader reader = new RunReader(runs, rootOid, previousTid, RunReader.Mode.BLOCKING);
@@ -56,8 +57,9 @@ final class RunMapUpdate {
             ? null
             : new RunMapWalker(reader, skipsDamage, changes::deleteObject)
                 .visitDeletedObjects(previous, write.action());
-    if (subtree != null) {
-      return unlinkSubtree(reader, subtree);
+    if (previous != null && subtree != null) {
+      unlinkSubtree(reader, previous, subtree);
+      return null;
     }
     long tick = previous == null ? 0 : previous.tick();
     if (write.action() == MapWrite.Action.DELETE) {
@@ -302,17 +304,20 @@ final class RunMapUpdate {
   }
 
   /** The pending merges are dropped, since they may be of the subtree. */
-  private RunMapState unlinkSubtree(RunReader reader, NodePath subtree) {
-    RunMapState state = RunMapState.readState(reader);
-    RunRoot root = state.root;
+  private void unlinkSubtree(RunReader reader, RunRoot root, NodePath subtree) {
     NodeEditor editor =
         new NodeEditor(reader, changes, RunLimits.fromNodeBytes(root.maxNodeBytes()), root.top());
     editor.unlinkNode(subtree);
-    state.root =
+    changes.writeObject(
+        rootOid,
         new RunRoot(
-            root.maxNodeBytes(), root.tick(), editor.getTop(), root.tables(), List.of(), List.of());
-    changes.writeObject(rootOid, state.root.encodeEnvelope());
-    return state;
+                root.maxNodeBytes(),
+                root.tick(),
+                editor.getTop(),
+                root.tables(),
+                List.of(),
+                List.of())
+            .encodeEnvelope());
   }
 
   private RunReader createReader(RunReader.Mode mode) {

@@ -122,11 +122,8 @@ public final class RunStore {
    * refused. It may wait for the disk.
    */
   public void readRequiredObjects(long rootOid, long tid, MapWrite write) {
-    if (write.action() != MapWrite.Action.UPDATE) {
-      var _ = countDeletedObjects(rootOid, tid, write);
-      return;
-    }
-    if (write.isReadOnly()) {
+    var _ = countDeletedObjects(rootOid, tid, write);
+    if (write.operations().getCount() == 0 || write.action() == MapWrite.Action.CLEAR) {
       return;
     }
     if (!activeRootOids.contains(rootOid)) {
