@@ -90,6 +90,17 @@ class SpaceCommandsTest {
   }
 
   @Test
+  void usageMeasuresADatabaseWhoseRootIsNoTypedObject() {
+    try (EmbeddedServer other = EmbeddedServer.start();
+        TidemarkClient writer = other.createClientBuilder().connect()) {
+      assertThat(runOn(other, "usage")).contains("Current versions");
+      writer.run(transaction -> transaction.store(0, new byte[100]));
+
+      assertThat(runOn(other, "usage")).containsPattern("\\(bytes\\) +1 ");
+    }
+  }
+
+  @Test
   void gcDeletesOnlyWhatIsAskedAndKeepsCollectionsWhole() {
     assertThat(runOn(server, "gc")).contains("Deleted 0 of", "--keep 0s");
     assertThat(runOn(server, "gc", "--keep=1h")).contains("Deleted 0 of");

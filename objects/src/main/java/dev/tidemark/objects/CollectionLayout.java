@@ -15,10 +15,14 @@ import java.util.Map;
  */
 public record CollectionLayout(
     String name, long oid, long memberMapOid, Map<Long, String> indexNamesByRootOid) {
-  /** Returns the collections that have a name, in its order. */
+  /** Returns the collections that have a name, in its order. A database of plain bytes has none. */
   public static List<CollectionLayout> listLayouts(TidemarkClient client) {
     List<CollectionLayout> layouts = new ArrayList<>();
     try (ObjectSnapshot snapshot = ObjectDatabase.open(client).beginLatest()) {
+      byte[] rootData = snapshot.unwrap().loadVersion(TidemarkClient.ROOT_OID).data();
+      if (rootData == null || !ObjectHeader.isTypedObject(rootData)) {
+        return layouts;
+      }
       for (Map.Entry<String, Ref<?>> root : snapshot.getRoots().entrySet()) {
         long oid = root.getValue().oid();
         if (ObjectHeader.isCollection(snapshot.unwrap().loadVersion(oid))) {
