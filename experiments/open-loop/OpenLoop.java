@@ -1,10 +1,12 @@
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 
 // Offers Poisson arrivals of one kind of transaction on virtual threads, and prints what each costs the client and the servers.
 // Arguments: addresses, the servers' process IDs, then steps of KIND:RATE:SECONDS[:CPU_BOUND_PROCESS_COUNT].
-// A "miss" is a transaction of three dependent misses of 2 KB, and a "commit" creates one such object.
+// A "miss" is a transaction of three dependent misses of 2 KB, a "commit" creates one such object,
+// and a "reindex" changes a twentieth of each of 300.
 
 static final int OBJECT_COUNT = 2_000;
 static final int CLIENT_COUNT = 200;
@@ -39,7 +41,7 @@ void main(String[] arguments) throws Exception {
         spinners.add(new ProcessBuilder("timeout", "120", "sh", "-c", "while :; do :; done").start());
       }
       System.out.printf("%-20s", step);
-      runStep(fields[0].equals("miss"), Integer.parseInt(fields[1]), Integer.parseInt(fields[2]), arguments[1].split(","));
+      runStep(fields[0], Integer.parseInt(fields[1]), Integer.parseInt(fields[2]), arguments[1].split(","));
     } finally {
       spinners.forEach(Process::destroy);
     }
@@ -51,7 +53,7 @@ TidemarkClient connectClient(String addresses) {
   return TidemarkClient.builder().servers(addresses).inMemoryCache().cacheSizeBytes(1 << 20).connect();
 }
 
-void runStep(boolean misses, int rate, int seconds, String[] serverIds) throws Exception {
+void runStep(String kind, int rate, int seconds, String[] serverIds) throws Exception {
   long[] latencies = new long[rate * seconds];
   Semaphore permits = new Semaphore(2_000);
   SplittableRandom random = new SplittableRandom(rate);
@@ -67,7 +69,7 @@ void runStep(boolean misses, int rate, int seconds, String[] serverIds) throws E
     TidemarkClient client = clients.get(random.nextInt(CLIENT_COUNT));
     Thread.startVirtualThread(() -> {
       try {
-        runTransaction(client, misses);
+        runTransaction(client, kind);
         latencies[slot] = System.nanoTime() - startNanos;
       } finally {
         permits.release();
@@ -85,8 +87,12 @@ void runStep(boolean misses, int rate, int seconds, String[] serverIds) throws E
       (server.cpuNanos - serverStart.cpuNanos) / 1e3 / count, (server.sliceCount - serverStart.sliceCount) / count);
 }
 
-void runTransaction(TidemarkClient client, boolean misses) {
-  if (!misses) {
+void runTransaction(TidemarkClient client, String kind) {
+  if (kind.equals("reindex")) {
+    client.run((Transaction tx) -> reindexObjects(tx));
+    return;
+  }
+  if (kind.equals("commit")) {
     client.run((Transaction tx) -> tx.create(data));
     return;
   }
@@ -95,6 +101,15 @@ void runTransaction(TidemarkClient client, boolean misses) {
     for (int count = 0; count < MISSES_PER_TRANSACTION; count++) {
       transaction.read(oids[ThreadLocalRandom.current().nextInt(OBJECT_COUNT)], (_, bytes) -> bytes.get());
     }
+  }
+}
+
+void reindexObjects(Transaction transaction) {
+  long[] chosenOids = ThreadLocalRandom.current().ints(0, OBJECT_COUNT).distinct().limit(300).mapToLong(index -> oids[index]).toArray();
+  byte[] change = new byte[data.length / 20];
+  for (ObjectVersion version : transaction.loadVersions(chosenOids)) {
+    ThreadLocalRandom.current().nextBytes(change);
+    transaction.store(version.oid(), ByteBuffer.wrap(version.data()).put(data.length / 2, change).array());
   }
 }
 
