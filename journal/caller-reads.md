@@ -60,7 +60,7 @@ at 3x); scheduler slices of 100 µs (12 against 8); ZGC alone (31 at 3x). With a
 - **epoll through the foreign function API.** The caller must take its socket out of the loop's set, or the reply wakes the loop
   too. A JDK selector applies that change only when its own thread runs, and does not expose the descriptor. Suspending lazily
   would cost two wake-ups per render and one per millisecond; this was reasoned, not built. Other platforms use a selector and
-  accept the wake-up. Events are one-shot, so a loop that finds the lock taken does not spin.
+  accept the wake-up. A loop that finds the lock taken withdraws the socket, and so does not spin.
 - **One reader at a time.** With several, one could take the reply of another that is blocked in `ppoll`. The others park.
 - **Bounded phases.** Polling and blocking each end after a fixed time, are limited across the JVM, and are skipped after recent
   failures, with a probe every 32 waits. Commits keep a history of their own, since they wait for a disk.

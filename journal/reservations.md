@@ -151,6 +151,13 @@ At 3 ms that allows 111 to 167 updates a second before the log's sync and the CP
 quiet machine, nor against the version without the bytes. On a machine with more runnable threads than cores,
 `tidemark bench contention --round-trip 3ms` gave 48 a second, with 0.06 cache misses for each update.
 
+A quiet machine with 32 cores later gave 92.8 a second, in one run: 10.8 ms each, of which about 8 are round trips. The rest is a sync and some twenty hand-offs
+between threads. The target of 100 needs one round trip less through a standby. Two ways were considered and not built:
+
+- A client whose reservations keep waiting moves to the primary. That needs the primary's address, and attracts all contended writers there.
+- Of three voters, a follower knows that an entry is committed once it and the leader have it durably. With a grant that is sent at the holder's proposal,
+  every hand-over would average two round trips. But the follower would decide commits outside the library, beside the rejoin rule and membership changes.
+
 With `--round-trip 40ms`, where only round trips count, 12 clients take 2.9 for each update, and 3 clients 3.5. With so
 few the queue runs empty, and the next writer needs a round trip to ask for a free lock. A vote that turns into a
 reservation when it conflicts would save that, and was not built.

@@ -123,6 +123,8 @@ Servers use ZGC because G1 paused for 11 to 28 ms on `publishing`. The benchmark
 longer than the disk's cycle of 35 s ([disk-stalls.md](disk-stalls.md)); filling the caches writes about as much as
 that cycle allows.
 
+[A later change](short-paths.md#polling) replaced the limit on the host's load.
+
 ## Result with default settings
 
 `bin/tidemark bench --scale 4,3 --keep-going --warm-up 21 --duration 16` at ea659e9, once, with 2 million objects:

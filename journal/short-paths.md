@@ -82,3 +82,29 @@ A standalone server that was told of 8 CPUs, so that it polls, and transactions 
 | 5,000 beside one CPU-bound process | 192 / 1,080 | 136 / 1,326 |
 | 5,000 beside four | **4,466** / 12,467 | 132 / 4,883 |
 | 5,000 commits beside four | **6,302** / 28,914 | 2,335 / 26,974 |
+
+## Vote checks
+
+In release 0.3, `RequiredNodes` took 19% of a `publishing` server, and 37% with a heap of 1 GiB, where the word index's leaves were not cached.
+We had planned to track which maps are wholly in memory. Sorted runs made that unnecessary: their entries need no node. Decoding and checking a
+vote is now under 2% of that server, and the whole commit loop 6%.
+
+A standalone server's second write, to `state`, takes 3.5%. It stays. A write in parallel with the record would prove only the intent to write it, and then a missing
+record is again ambiguous. Pacing bounds its cost instead.
+
+## What is left
+
+| Where | Finding |
+|---|---|
+| A miss on the server | 15 µs, of which 85% are `send`, `epoll_wait`, `recv` and `preadv2`. The codecs and the session take about 2 µs |
+| A miss in the client | `StackProbe` is the largest Java method, with 1.4 µs. Frames of 62 arguments took 0.8 µs, but a compiler that inlines one level halves the stack that they cover. Not taken |
+| The commit loop | About 9 µs for a small commit, so 28,000 a second take a quarter of it. On 32 cores, 10x of `publishing` used 0.30 cores there and 0.41 in apply |
+| A re-index | It holds its 300 locks for about 8.5 ms on a busy host: 2.3 to load and change them, 1.9 to send and decode, 3.7 to log and apply. Most pairs of re-indexes share an object, so they take turns. With 500,000 objects, 5x collapsed on those locks |
+| The servers' collector | ZGC, generational Shenandoah and G1 took 64, 62 and 53 µs a commit in one noisy comparison. On 32 cores, Shenandoah with a pre-touched heap showed no gain, in a run that those locks dominated. ZGC stays |
+| First touches of memory | The launcher now touches the load generator's heap before the load, which an earlier five-minute run had shown to cause its first slow period. Not timed again. A server's heap is not touched, because that delays every restart |
+
+## Deltas in the log: not built
+
+A prototype cut the log from 17 to 7.6 MB/s per 1x, and saved no CPU time. The disk here limits [distinct blocks](disk-stalls.md), of which the log's
+reused files have 8%, and the store [already writes deltas](patches.md#plain-objects). Every apply thread would spend 6 µs more on each object, and a cold standby
+would read a base that it otherwise never needs. They would pay on slow links, and on disks that limit bytes.
