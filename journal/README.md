@@ -48,6 +48,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The sorted map](sorted-map.md)
 - [Map operations](map-operations.md)
 - [Reading maps in one round trip](map-queries.md)
+- [Joins: one round trip for a page](joins.md)
+- [The CPU time of typed reads and edits](publishing-cpu.md)
 - [Declared indexes](declared-indexes.md)
 - [Index definitions as stored data](stored-index-definitions.md)
 - [Bulk builds and loads](bulk-builds.md)

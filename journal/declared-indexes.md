@@ -32,8 +32,8 @@ different keys. The next write of that member by the other version is refused, a
 
 A word's entry is the tree's 6 bytes of lengths, the word and its terminator, the sort value and the member's OID. With
 a word of 6 letters, a time in whole seconds (6 bytes; 10 with a fraction) and an OID of 4 bytes, that is 23. It lists no
-reference, which would add 3 bytes: one entry in the collection's member map keeps the member reachable. So a search
-takes a second round trip for its articles. The workload has 200 searches for every 42,000 entries that it writes.
+reference, which would add 3 bytes: one entry in the collection's member map keeps the member reachable. A search
+[names the OID's position in the key](joins.md) to get its articles in the same round trip. The workload has 200 searches for every 42,000 entries that it writes.
 
 An update writes only the entries that differ, and reads none except a unique key that it gains. The conflict on the
 member protects the rest.

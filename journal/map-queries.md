@@ -52,7 +52,5 @@ The simulation runs a fetch as one step, so it cannot show a server that reads t
 range with its values, and one for each query of an uncached map. A commit that rewrites 100 keys all over an uncached map invalidates one OID.
 What `LeafBudget` and uncached maps each gain in time was not measured.
 
-## Not built
-
-A render takes two round trips, because its second query needs a component of the article. One would need the server to
-derive a key from a value, and it knows neither format.
+A render took two round trips, because its second query needs a component of the article. We thought that a server could not
+derive a key from a value, but it can from an entry: see [joins](joins.md).
