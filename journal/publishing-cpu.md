@@ -23,12 +23,12 @@ Totals vary by a fifth between runs, so each gain is that of the changed calls.
 |---|---|
 | **Only the changed parts of a text are split** (`TextDifference`). The rest is searched for the changed words | Below |
 | **Letters fold by a table,** if their result does not depend on their neighbours | Splitting two Cyrillic texts of 350 words: 360 to 457 µs before, 125 to 204 after |
-| **The example's indexes are uncached** | With 100 clients, 289 + 197, 314 + 194 and 314 + 206 µs a transaction (clients + server), against 376 + 187, 334 + 158 and 369 + 186 with cached ones. Those need 1.08 round trips instead of 1.28, because their popular leaves are pushed; each further client makes that dearer |
+| **The example's indexes are uncached** | With 100 clients, 289 + 197, 314 + 194 and 314 + 206 µs a transaction (clients + server), against 376 + 187, 334 + 158 and 369 + 186 with cached ones. Those need 1.08 round trips, because their popular leaves hit. The uncached runs had 1.42, with needless preloads of members, and now have 1.28 |
 | **What an uncached index brings bypasses the disk cache.** Its next query brings it again | Installs and evictions, 11 millicores, left the profile |
 | **A version enters the decoded cache at its second decoding** (`RepeatFilter`). A transaction keeps its last 16, since an edit reads its object three times | Not separated here. An earlier patch measured 30 millicores of insertions, and the collector fell from 80 to 40 |
 | **A server keeps the versions that fetches repeat** (`RecentVersions`), and reads a short reference list from the first LZ4 literals | A render's object reads: 19 µs before, 7 after, with 10 MB of cache. Without the check of the current TID, the simulation fails |
 | Sixteen times as many built versions of patched leaves | With a 1 GiB heap, rebuilding took 35 millicores. The gain was not measured; a large heap already had the most slots |
-| No streams in a vote or in `listIncluded`, and a collection's definitions found by their TID | A vote's preparation without compression: 28 to 10 µs. `listIncluded`: 10 to 7 |
+| No streams in a vote or in `listIncluded`, and a collection's definitions found by their TID | A vote's preparation without compression: 28 to 12 µs. `listIncluded`: 10 to 7 |
 
 Together the clients allocate 56 MB/s for each multiple. The figures by transaction type had added up to 330.
 
@@ -55,7 +55,7 @@ That is 2.4 cores for each multiple, **far from the budget**. Of the clients' 13
 about 4, partly within those. The largest Java costs were the generator's texts (0.3), decoding strings (0.17), the decoded cache (0.14), the stack probe (0.13) and LZ4 (0.11).
 The server's tree searches took about 0.45.
 
-On the busy host the typed layer still takes about 33 µs of a render and 120 of an edit, or 265 millicores in all against a budget of 95. No call has more than a fifth of that.
+On the busy host the typed layer still takes about 33 µs of a render and 120 of an edit, or 265 millicores in all against a budget of 95. The largest parts, decoding the article and the text difference, are about a quarter of each.
 
 Not built:
 
