@@ -64,6 +64,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [Apply in stages](apply-stages.md)
 - [Object store](object-store.md)
+- [Blobs](blobs.md)
+- [Garbage collection](garbage-collection.md)
 - [Patches and the node cache](patches.md)
 - [Reading and updating trees in parallel](node-prefetch.md)
 - [Deleted files, and a page cache that lies](lost-files.md)

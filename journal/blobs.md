@@ -54,3 +54,7 @@ the JVMs are warm; see [Performance](../docs/performance.md#blobs-and-garbage-co
 Three servers with `-Xmx1g`, and a client with `-Xmx256m`. The primary was killed a third into an upload of 4 GiB, which took 25 s with its SHA-256, and
 the next primary during the download, which took 7 s. The client was on a standby both times. The backup took 28 s and the restore 11 s, each with `-Xmx256m`,
 and the restored blob had the same digest.
+
+**Beside `vandel`, the result is open.** With everything on 4 cores of a busy host, `vandel` at 0.1x had a render p99 of 2.2 and 1.3 ms alone, and 9.6 ms
+beside `bench blobs`, whose upload reached 190 MB/s. The edit p99 was 21 and 97 ms alone, and 137 ms beside it. The baselines missed the limit too, and that
+benchmark first syncs a plain file of 3.5 GB to the same disk. It needs a run at 1x on a quiet machine.
