@@ -59,9 +59,11 @@ final class RecordStore implements AutoCloseable {
     return mainLog.getUsedBytes() + probationLog.getUsedBytes();
   }
 
-  /** Returns what a checkpoint would write of a cache that is all in memory and evicting, or 0. */
+  /**
+   * Returns what a checkpoint would write of a cache that is all in memory and nearly full, or 0.
+   */
   long getChurnedBytes() {
-    return mainLog.isFullyBuffered() && evictionCount > 0
+    return mainLog.isFullyBuffered() && (evictionCount > 0 || isNearlyFull())
         ? mainLog.getUnflushedBytes() + probationLog.getUnflushedBytes()
         : 0;
   }
@@ -71,8 +73,7 @@ final class RecordStore implements AutoCloseable {
   }
 
   byte[] convertEnvelope(long oid, byte[] envelope) {
-    return forms.convertReceived(
-        oid, envelope, mainLog.getUsedBytes() < mainLog.getCapacityBytes() / 4 * 3);
+    return forms.convertReceived(oid, envelope, !isNearlyFull());
   }
 
   /** Returns the new record's location, or {@link RecordLog#NO_ADDRESS} if it is declined. */
@@ -108,6 +109,10 @@ final class RecordStore implements AutoCloseable {
   public void close() {
     mainLog.close();
     probationLog.close();
+  }
+
+  private boolean isNearlyFull() {
+    return mainLog.getUsedBytes() >= mainLog.getCapacityBytes() / 4 * 3;
   }
 
   private long admitToMainLog(RecordHeader header, MemorySegment envelope) {

@@ -165,6 +165,25 @@ class CacheEvictionTest {
   }
 
   @Test
+  void nearlyFullCacheDefersCheckpointsBeforeItsFirstEviction() {
+    int storedCount = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      try (ObjectCache cache =
+          ObjectCaches.open(
+              new MemoryCacheFiles(),
+              CacheLimits.ofCapacity(64 << 10),
+              Runnable::run,
+              new SplittableRandom(seed))) {
+        installRange(cache, 0, 56, DATA_BYTES);
+        storedCount += cache.checkpoint(TestVersions.createPosition(2)).join() ? 1 : 0;
+        assertThat(cache.getUsage().evictionCount()).isZero();
+      }
+    }
+
+    assertThat(storedCount).isLessThan(20);
+  }
+
+  @Test
   void fullIndexKeepsTheMostUsedAbsences() {
     CacheLimits limits = CacheLimits.ofCapacity(CAPACITY_BYTES).withMaxEntryCount(1000);
     for (int seed = 0; seed < 200; seed++) {
