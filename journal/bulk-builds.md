@@ -29,10 +29,11 @@ article for each serial stage, or 0.2 µs an entry. A tree takes 1 to 1.5 µs fo
 | A conflict | The reply names the changed members. The batch is sent again without them, and they are reloaded 16 at a time. `run` would instead reserve all 4,096 members, and stall their editors. After three conflicts a batch is halved |
 | Errors | A round only lowers its progress to the first member that fails. The serial batch that follows reports it, so the messages and the state after a failure did not change |
 | The end of a build | A round that reaches the end of the members completes it, since later members are indexed by their writers. The old build chased new members, which would never end beside a bulk load |
-| A client's puts | `PutBuffer` appends them encoded, and sorts once by radix, at about 0.1 µs each. The `TreeMap` is built only if the transaction reads the map. Every writer of an uncached map gains, with no new API |
+| A client's puts | `PutBuffer` appends them encoded, and sorts once by radix. The `TreeMap` is built only if the transaction reads the map, so every writer of an uncached map gains, with no new API. A put and its encoding took 222 to 285 ns instead of 710 to 955 among 150,000; 112 instead of 152 among 242; and 84 instead of 65 among 3 |
 | Unique keys | One `Keys` query for a batch. With cache admission off, `loadPaths` used to load whole leaves, which no cache kept |
 | A load's indexes | In each commit. Loading first and building afterwards would read every member again, and leave the collection without queries and unique keys meanwhile |
 | Resuming a load | By a unique key, with `insertAbsent`. Parallel commits save no prefix of the input, and ordering them would allow one in flight |
+| Checking the result | `checkIndexes` took 27 s for 100,000 articles on one thread. It now divides the members, and each index at sampled keys |
 | Dropping the old index | `DISCARD` deletes about 5,000 nodes a commit, unread. Removing 4,096 keys a commit would take longer than the build |
 
 ## Unique keys during a rebuild
@@ -42,6 +43,11 @@ taken at the start, and the new one every key taken since. A hit in the old one 
 
 This needs the old index to be exact. One of release 0.2 or 0.3 [may lack members](bugs/bug-55-index-bypassed.md), and one of another tokenizer has other keys, so those
 still refuse new keys. Accepting them would save duplicates, at which the rebuild then stops.
+
+## What went wrong
+
+- A server names any of the damaged objects of one load, so a build sometimes stopped at the second one. It now halves the load until it has an intact prefix.
+- A first measurement of `PutBuffer` showed it slower than the `TreeMap` for 242 puts. It repeated one input, whose branches the CPU had learned.
 
 ## Checks
 

@@ -43,7 +43,7 @@ the leaves that the next one needs.
 
 ## Measurements
 
-`ApplyBenchmark DIRECTORY 0 4 CACHE_MIB 4` against 61d0402b, alternately, on four cores of a busy host. Milliseconds for a commit of 20,000 keys into a tree
+`ApplyBenchmark DIRECTORY tree 0 4 CACHE_MIB 4` against 61d0402b, alternately, on four cores of a busy host. Milliseconds for a commit of 20,000 keys into a tree
 of 3 to 4 million. The store was in the page cache.
 
 | Node cache | Before | After |
@@ -53,6 +53,9 @@ of 3 to 4 million. The store was in the page cache.
 
 By themselves, in single runs under a heavier load at 5 million keys: short chains and parallel loads gave 222 ms with the small cache, and the parts then 151.
 With the large cache the parts took 28 ms to 18 to 22. Before, the time with the small cache doubled with each million keys, as the chains grew.
+
+The cost is on a tree with the small commits of the word index (`ApplyBenchmark DIRECTORY tree 10000 4 1000 4`): 1.36, 1.51 and 1.45 µs a key, against 1.30, 1.38 and 1.38.
+The probable cause is that re-indexes just exceed one part, and parts do not use `LeafHints`. Its initial load went from 0.92 to 0.98 µs a key to 0.66 to 0.72.
 
 ## What went wrong
 
@@ -65,3 +68,4 @@ With the large cache the parts took 28 ms to 18 to 22. Before, the time with the
 
 `NodePrefetchTest` counts the loads of apply and of the workers, and compares the stored bytes with a server that has no workers. `MapEvaluatorTest` compares
 parallel parts with one pass over whole nodes. A part has a sixteenth as many operations as a node has bytes, so the simulation's small maps use parts too.
+It found both planted bugs: a prefetched node that is not checked by TID (in 5 of 150 seeds), and a part whose patches are lost (11 of 16).

@@ -122,7 +122,7 @@ final class BuildRound {
       return database.read(
           snapshot -> {
             snapshot.unwrap().setCacheAdmission(false);
-            return snapshot.unwrap().loadVersionPrefix(MAX_LOAD_BYTES, oids);
+            return IndexBatches.loadIntactPrefix(snapshot, MAX_LOAD_BYTES, oids);
           });
     } catch (RefusedException refusal) {
       recordDamage(oids[0], refusal);

@@ -5,14 +5,17 @@ import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.Priority;
 import dev.tidemark.client.References;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.KeyEvaluator.AbsentFieldException;
 import dev.tidemark.objects.StoredCollection.MapDescriptor;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -76,7 +79,7 @@ final class IndexBatches {
     if (!hasSameMemberMaps(transaction, stored)) {
       return oids.length;
     }
-    List<ObjectVersion> objects = transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
+    List<ObjectVersion> objects = loadIntactPrefix(transaction, MAX_BATCH_BYTES, oids);
     protectMembers(transaction, stored, objects);
     return objects.size();
   }
@@ -142,10 +145,7 @@ final class IndexBatches {
       List<StoredIndex> indexes,
       long[] oids) {
     return indexMembers(
-        transaction,
-        collection,
-        indexes,
-        transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids));
+        transaction, collection, indexes, loadIntactPrefix(transaction, MAX_BATCH_BYTES, oids));
   }
 
   static List<StoredIndex> listUnfinishedIndexes(
@@ -208,7 +208,22 @@ final class IndexBatches {
       ObjectTransaction transaction, MemberMap members, long firstOid) {
     long[] oids = members.listOids(transaction, firstOid, batchMemberCount);
     wasLastBatchFull = oids.length == batchMemberCount;
-    return transaction.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids);
+    return loadIntactPrefix(transaction, MAX_BATCH_BYTES, oids);
+  }
+
+  /**
+   * Loads the first of {@code oids}, and ends before a damaged one unless that is the first. A
+   * server would name any of several, and the build must stop at the lowest.
+   */
+  static List<ObjectVersion> loadIntactPrefix(ObjectSnapshot snapshot, int maxBytes, long[] oids) {
+    try {
+      return snapshot.unwrap().loadVersionPrefix(maxBytes, oids);
+    } catch (RefusedException refusal) {
+      if (refusal.getCode() != ErrorCode.DAMAGED_RECORD || oids.length == 1) {
+        throw refusal;
+      }
+      return loadIntactPrefix(snapshot, maxBytes, Arrays.copyOf(oids, oids.length / 2));
+    }
   }
 
   private void adaptBatchSize(int memberCount) {
