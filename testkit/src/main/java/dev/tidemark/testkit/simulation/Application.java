@@ -10,7 +10,6 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.commit.HeldReservation;
-import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
@@ -30,35 +29,24 @@ import java.util.function.Supplier;
  * One application thread, which runs random transactions one after another. After healing it must
  * resolve its unknown outcomes, save one more commit and read every object.
  */
-final class Application implements Workload {
-  private final Simulator simulator;
-  private final SeededRandom random;
+final class Application extends Workload {
   private final SimulatedCluster cluster;
   private final SimulatedClient host;
-  private final ClientCore core;
   private final ClientMonitor monitor;
-  private final CheckedClient client;
-  private final SimulatedThread thread;
   private final boolean usesMaps;
   private ReservationPlan retryPlan = new ReservationPlan();
   private long reservationId;
-  private boolean stopped;
   private boolean savedSinceHealing;
-  private boolean finished;
 
   Application(
       Simulator simulator,
       SimulatedCluster cluster,
       SimulatedClient host,
       SimulatedClient.Incarnation incarnation) {
-    this.simulator = simulator;
-    this.random = simulator.random;
+    super(simulator, incarnation);
     this.cluster = cluster;
     this.host = host;
-    core = incarnation.core();
     monitor = incarnation.monitor();
-    client = new CheckedClient(simulator, incarnation);
-    thread = incarnation.process().createThread();
     // A rolled-back server issues OIDs again, and the oracle would not know that one names a node.
     usesMaps =
         simulator.scenario.serverCount() > 1
@@ -66,43 +54,17 @@ final class Application implements Workload {
   }
 
   @Override
-  public void start() {
-    if (stopped || finished) {
-      return;
-    }
-    long thinkNanos = random.nextLong(3 * simulator.scenario.meanThinkNanos());
+  long chooseThinkNanos() {
+    long thinkNanos = super.chooseThinkNanos();
     if (simulator.isHealed()) {
-      thinkNanos = random.nextDurationNanos(10, 400);
-    } else if (random.isHit(0.3)) {
-      thinkNanos = 0;
+      return random.nextDurationNanos(10, 400);
     }
-    var _ =
-        sleep(thinkNanos)
-            .thenCompose(_ -> runNextAction())
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null && !stopped) {
-                    checkFailure(CheckedClient.unwrapFailure(failure));
-                  }
-                  start();
-                },
-                thread);
-  }
-
-  @Override
-  public void stop() {
-    stopped = true;
-    finished = false;
-  }
-
-  @Override
-  public boolean isFinished() {
-    return finished;
+    return random.isHit(0.3) ? 0 : thinkNanos;
   }
 
   /** Reads the cache at the instant of an invalidation, as a listener or another thread could. */
   @Override
-  public void probeCache() {
+  void probeCache() {
     if (stopped || !monitor.mayServe() || !random.isHit(0.3)) {
       return;
     }
@@ -114,7 +76,8 @@ final class Application implements Workload {
     }
   }
 
-  private CompletableFuture<?> runNextAction() {
+  @Override
+  CompletableFuture<?> runNextAction() {
     if (!host.unknownOutcomes.isEmpty() && (simulator.isHealed() || random.isHit(0.3))) {
       return resolveOutcome(host.unknownOutcomes.remove());
     }
@@ -435,8 +398,8 @@ final class Application implements Workload {
             });
   }
 
-  /** Accepts only the failures that this run's faults and settings can explain. */
-  private void checkFailure(Throwable failure) {
+  @Override
+  void checkFailure(Throwable failure) {
     switch (failure) {
       case CancellationException _ -> {}
       case ConflictException _ -> simulator.count(Coverage.CONFLICT);
@@ -491,11 +454,5 @@ final class Application implements Workload {
   private CompletableFuture<?> sleepRandomly() {
     return sleep(
         !simulator.isHealed() && random.isHit(0.05) ? random.nextDurationNanos(5, 4000) : 0);
-  }
-
-  private CompletableFuture<?> sleep(long nanos) {
-    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-    thread.schedule(nanos, () -> elapsed.complete(true));
-    return elapsed;
   }
 }

@@ -7,7 +7,6 @@ import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.UnavailableException;
-import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.ErrorCode;
@@ -27,61 +26,22 @@ import org.jspecify.annotations.Nullable;
  * and writes objects that no root reaches. {@link GarbageOracle} judges the collector's commits.
  * After healing it must save a commit, complete a collection and read the graph.
  */
-final class GraphWorkload implements Workload {
+final class GraphWorkload extends Workload {
   private static final int MAX_CREATED_OIDS = 3;
 
   /** A larger load exceeds the memory of the smallest simulated servers. */
   private static final int MAX_READ_OIDS = 40;
 
-  private final Simulator simulator;
-  private final SeededRandom random;
-  private final ClientCore core;
-  private final CheckedClient client;
-  private final SimulatedThread thread;
   private final TrueHistory history;
-  private boolean stopped;
-  private boolean finished;
 
   GraphWorkload(
       Simulator simulator, SimulatedCluster cluster, SimulatedClient.Incarnation incarnation) {
-    this.simulator = simulator;
-    random = simulator.random;
-    core = incarnation.core();
-    client = new CheckedClient(simulator, incarnation);
-    thread = incarnation.process().createThread();
+    super(simulator, incarnation);
     history = cluster.getHistory();
   }
 
   @Override
-  public void start() {
-    if (stopped || finished) {
-      return;
-    }
-    var _ =
-        sleep(random.nextLong(3 * simulator.scenario.meanThinkNanos()))
-            .thenCompose(_ -> runNextAction())
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure != null && !stopped) {
-                    checkFailure(CheckedClient.unwrapFailure(failure));
-                  }
-                  start();
-                },
-                thread);
-  }
-
-  @Override
-  public void stop() {
-    stopped = true;
-    finished = false;
-  }
-
-  @Override
-  public boolean isFinished() {
-    return finished;
-  }
-
-  private CompletableFuture<?> runNextAction() {
+  CompletableFuture<?> runNextAction() {
     if (simulator.isHealed()) {
       return runTransaction(this::editGraph)
           .thenComposeAsync(
@@ -275,8 +235,8 @@ final class GraphWorkload implements Workload {
         .whenCompleteAsync((_, _) -> snapshot.close(), thread);
   }
 
-  /** Accepts only the failures that this run's faults and settings can explain. */
-  private void checkFailure(Throwable failure) {
+  @Override
+  void checkFailure(Throwable failure) {
     boolean explained =
         switch (failure) {
           case ConflictException _, UnavailableException _, CommitOutcomeUnknownException _ -> true;
@@ -295,11 +255,5 @@ final class GraphWorkload implements Workload {
 
   private CompletableFuture<?> sleepRandomly() {
     return sleep(!simulator.isHealed() && random.isHit(0.3) ? random.nextDurationNanos(1, 500) : 0);
-  }
-
-  private CompletableFuture<?> sleep(long nanos) {
-    CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-    thread.schedule(nanos, () -> elapsed.complete(true));
-    return elapsed;
   }
 }
