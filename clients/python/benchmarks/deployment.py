@@ -11,7 +11,7 @@ import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-_LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
+LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
 _PORT_COUNT = 300
 
 
@@ -73,7 +73,7 @@ class Deployment:
         self._peer_port_reservations.close()
 
     def run(self, *arguments: object) -> str:
-        return subprocess.check_output([_LAUNCHER, *map(str, arguments)], text=True)
+        return subprocess.check_output([LAUNCHER, *map(str, arguments)], text=True)
 
     def start_servers(self) -> None:
         self.run(
@@ -115,7 +115,7 @@ class Deployment:
         os.kill(int(pid_path.read_text()), signal.SIGKILL)
 
     def start_agent(self) -> None:
-        command = [_LAUNCHER, "agent", "--servers", self.servers, "--socket", self.socket_path]
+        command = [LAUNCHER, "agent", "--servers", self.servers, "--socket", self.socket_path]
         command += ["--cache-directory", str(self._directory / "cache"), "--cache-size", "1GiB"]
         for name, value in self._agent_options.items():
             command += ["--" + name.replace("_", "-"), value]
