@@ -35,7 +35,7 @@ FileStorage compares blobs by their pickles, which are all equal, and so overwri
 
 FileStorage also deletes a created object that a later transaction has linked. Refusing after any later link would also refuse after that link was removed,
 and after a redo. The storage finds the commits that added such a reference, and checks whether their objects still have it. It searches before the vote, and then the few
-commits up to the grant, whose lock keeps further ones out. **A vote that is lost and repeated is not searched again;** a link in that interval dangles until a redo.
+commits up to the grant, whose lock keeps further ones out. It does so after every grant, since a lost vote is repeated ([bug 403](bugs/bug-403-checks-before-the-grant.md)).
 
 ## Pack
 
@@ -75,3 +75,12 @@ Scans take 55 µs a record, which is about one request to the agent. Reads throu
 
 - A split transaction was readable through the copying agent, whose cache held its own writes although the servers refused loads. Import commits now bypass the cache.
 - After a pack, the iterator's first state still had the collected objects, since their deletion follows the pack's time.
+
+## Independent test
+
+A model-written test compared 500-step random sequences with a FileStorage: writes, blobs, undo of one or two transactions, packs, historical connections, and incremental copies into
+a file and into a second cluster, also with a retention of 2 s. Another ran five writers that relink garbage beside a continuous pack and undo, while agents, workers and primaries were killed.
+They and reading found bugs 400 to 408. In one sequence the FileStorage's own pack deleted a reachable object, so it is no oracle for packs. zodbconvert, zodbpack, zodbupdate,
+zc.zodbdgc and zc.zlibstorage were read and not run, since neither conda-forge nor Debian has them.
+
+The tests' time went to starting four JVMs for each of about 170 databases. A class data sharing archive cut one database's CPU time from 5.9 s to 4.0 s, and the serial collector to 3.6 s (two runs each).

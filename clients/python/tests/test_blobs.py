@@ -108,6 +108,30 @@ class TestSharedDatabase:
         shutil.rmtree(os.path.join(os.path.dirname(path), "partial"))
         assert (blob.committed(), read_blob(blob)) == (path, b"first")
 
+    def test_append_keeps_the_bytes_of_an_evicted_file(self, database):
+        manager, root = open_connection(database)
+
+        def append_bytes():
+            with manager, root["blob"].open("a") as file:
+                file.write(b"+")
+
+        with manager:
+            path = root["blob"].committed()
+        os.remove(path)
+        append_bytes()
+        assert read_blob(root["blob"]) == b"first+"
+        with pytest.raises(FileNotFoundError), manager:
+            os.remove(root["blob"].committed())
+            root["blob"].open("a")
+        append_bytes()
+        assert read_blob(root["blob"]) == b"first++"
+
+    def test_open_file_outlasts_its_transaction(self, database):
+        manager, root = open_connection(database)
+        with root["blob"].open() as file:
+            manager.commit()
+            assert file.read() == b"first"
+
     def test_pack_frees_the_bytes_of_a_replaced_blob(self, database):
         for content in CONTENT, b"small":
             with database.transaction() as connection:

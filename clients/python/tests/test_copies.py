@@ -6,6 +6,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import ZODB
@@ -14,15 +15,19 @@ from persistent.mapping import PersistentMapping
 from test_blobs import CONTENT, read_blob, write_blob
 from ZODB.blob import Blob
 from ZODB.Connection import TransactionMetaData
+from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
+from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import import_file_storage
 
 
 def copy_incrementally(source, destination):
-    start = p64(u64(destination.lastTransaction()) + 1)
+    with closing(destination.iterator()) as transactions:
+        has_data = next(transactions, None) is not None
+    start = p64(u64(destination.lastTransaction()) + 1) if has_data else None
     destination.copyTransactionsFrom(
         SimpleNamespace(iterator=lambda: source.iterator(start), loadBlob=source.loadBlob)
     )
@@ -77,6 +82,67 @@ def test_site_moves_over_and_back(deployment, source, tmp_path, imports_first):
     deployment.run("verify", "--servers", deployment.servers)
 
 
+def test_first_transaction_is_yielded_without_a_scan(deployment, source, tmp_path):
+    storage = TidemarkStorage(deployment.socket_path)
+    assert list(storage.iterator()) == []
+    import_file_storage(source.storage.getName(), storage, bytes, str(tmp_path / "blobs"))
+    with mock.patch.object(PinnedSnapshot, "scan_oids", side_effect=AssertionError):
+        transaction = next(storage.iterator())
+    assert (transaction.tid, len(list(transaction))) == (source.lastTransaction(), 3)
+
+
+@pytest.mark.parametrize("imports_first", [False, True])
+def test_source_whose_clock_is_ahead(deployment, source, tmp_path, imports_first):
+    with mock.patch("time.time", return_value=time.time() + 3600):
+        add_page(source, "news")
+    storage = TidemarkStorage(deployment.socket_path)
+    if imports_first:
+        import_file_storage(source.storage.getName(), storage, bytes, str(tmp_path / "blobs"))
+    else:
+        storage.copyTransactionsFrom(source.storage)
+    with (
+        open_database(deployment) as database,
+        closing(FileStorage(str(tmp_path / "Copy.fs"), blob_dir=str(tmp_path / "copy"))) as copy,
+    ):
+        add_page(database, "sport")
+        assert database.undoLog(0, 1)[0]["description"] == "add sport"
+        copy_incrementally(storage, copy)
+        assert list_pages(ZODB.DB(copy)) == list_pages(database)
+        with pytest.raises(StorageError, match="ahead of the servers' clock"):
+            copy_incrementally(storage, source.storage)
+
+
+def test_undo_command_after_a_move(deployment, source, tmp_path):
+    """It undoes the commit that ends the copy, and restores a record with a copied serial."""
+    storage = TidemarkStorage(deployment.socket_path, server_sync=True)
+    storage.copyTransactionsFrom(source.storage)
+    expected_content = list_pages(source)["home"][2]
+    with closing(ZODB.DB(storage)) as database:
+        with database.transaction("mistake") as connection:
+            write_blob(connection.root()["home"]["file"], b"changed")
+        deployment.run("undo", "--servers", deployment.servers, "--label", "mistake")
+        assert list_pages(database)["home"][2] == expected_content
+        copy_incrementally(storage, source.storage)
+    source.close()
+    with closing(ZODB.DB(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))) as copy:
+        assert list_pages(copy)["home"][2] == expected_content
+
+
+def test_undo_command_keeps_the_state_of_the_storage(deployment):
+    with open_database(deployment):
+        deployment.run(
+            "undo", "--servers", deployment.servers, "--label", "initial database creation"
+        )
+    with closing(TidemarkStorage(deployment.socket_path, server_sync=True)) as storage:
+        storage.sync()
+        transaction = TransactionMetaData()
+        storage.tpc_begin(transaction)
+        storage.store(oid := storage.new_oid(), z64, b"record", "", transaction)
+        storage.tpc_vote(transaction)
+        serial = storage.tpc_finish(transaction)
+        assert load_current(storage, oid) == (b"record", serial)
+
+
 def test_repeated_copy_is_refused(deployment, source):
     storage = TidemarkStorage(deployment.socket_path)
     storage.copyTransactionsFrom(source.storage)
@@ -117,7 +183,7 @@ def test_split_transaction_is_atomic_and_resumes(deployment, source, monkeypatch
 def test_start_inside_packed_history_skips_no_change(deployment, tmp_path):
     with (
         open_database(deployment) as database,
-        closing(ZODB.FileStorage.FileStorage(str(tmp_path / "Copy.fs"))) as copy,
+        closing(FileStorage(str(tmp_path / "Copy.fs"))) as copy,
     ):
         manager, root = open_connection(database)
         with manager:

@@ -7,7 +7,8 @@ from contextlib import closing
 
 import pytest
 import ZODB
-from helpers import open_connection, open_database
+from BTrees.OOBTree import OOBTree
+from helpers import Resource, open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.Connection import TransactionMetaData
 from ZODB.POSException import (
@@ -17,11 +18,13 @@ from ZODB.POSException import (
     StorageError,
     UndoError,
 )
-from ZODB.serialize import referencesf
+from ZODB.serialize import ObjectWriter, referencesf
 from ZODB.utils import load_current, p64, u64, z64
 
-from tidemark_zodb import AgentError, TidemarkStorage
-from tidemark_zodb.transfer import import_file_storage
+from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage
+from tidemark_zodb.conflicts import WriteBuilder
+from tidemark_zodb.scans import PinnedSnapshot
+from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
 
 def undo_commit(database, index):
@@ -54,6 +57,85 @@ class TestSharedDatabase:
             load_current(database.storage, article._p_oid)
         assert [entry["size"] > 0 for entry in database.history(article._p_oid, 9)] == [False, True]
 
+    def test_undo_keeps_an_object_with_a_second_key_in_its_tree(self, database):
+        manager, root = open_connection(database)
+        with manager:
+            root["tree"] = tree = OOBTree({"about": None})
+        with manager:
+            tree["article"] = PersistentMapping()
+        with manager:
+            tree["featured"] = tree["article"]
+        with pytest.raises(UndoError, match="has linked the object"):
+            undo_commit(database, 1)
+
+    def test_creation_is_undone_together_with_its_undo(self, database):
+        with database.transaction() as connection:
+            connection.root()["news"]["article"] = PersistentMapping()
+        undo_commit(database, 0)
+        with database.transaction() as connection:
+            ids = [entry["id"] for entry in database.undoLog(0, 2)]
+            database.undoMultiple(ids, connection.transaction_manager.get())
+        assert dict(open_connection(database)[1]["news"]) == {}
+
+    def test_undo_that_votes_again_sees_a_link(self, database, shared_deployment):
+        manager, root = open_connection(database)
+        with manager:
+            root["news"]["article"] = article = PersistentMapping(title="Kept")
+
+        def link_without_the_vote():
+            shared_deployment.restart_agent()
+            with manager:
+                root["home"]["featured"] = article
+
+        with (
+            pytest.raises(FinishFailedError, match="has linked the object"),
+            database.transaction() as connection,
+        ):
+            transaction = connection.transaction_manager.get()
+            database.undo(database.undoLog(0, 1)[0]["id"], transaction)
+            transaction.join(Resource("zzz", on_vote=link_without_the_vote))
+        assert open_connection(database)[1]["home"]["featured"]["title"] == "Kept"
+
+    def test_vote_that_allows_dangling_references_sees_a_pack(self, database, monkeypatch):
+        storage, garbage = database.storage, PersistentMapping()
+        with database.transaction() as connection:
+            connection.add(garbage)
+        # The unused OID makes the storage check the references itself, and vote again.
+        unused = PersistentMapping()
+        unused._p_oid, unused._p_jar = storage.new_oid(), connection
+        parent = PersistentMapping(garbage=garbage, unused=unused)
+        parent._p_jar = connection
+        record = ObjectWriter(parent).serialize(parent)
+        check_new_references = WriteBuilder.check_new_references
+
+        def check_and_pack(builder, writes):
+            monkeypatch.undo()
+            check_new_references(builder, writes)
+            storage.pack(None, referencesf)
+
+        monkeypatch.setattr(WriteBuilder, "check_new_references", check_and_pack)
+        transaction = TransactionMetaData()
+        storage.tpc_begin(transaction)
+        storage.store(storage.new_oid(), z64, record, "", transaction)
+        with pytest.raises(DanglingReferenceError):
+            storage.tpc_vote(transaction)
+        storage.tpc_abort(transaction)
+
+    def test_export_keeps_what_a_concurrent_pack_collects(self, database, monkeypatch, tmp_path):
+        scan_oids = PinnedSnapshot.scan_oids
+
+        def pack_and_scan(snapshot):
+            monkeypatch.undo()
+            with database.transaction() as connection:
+                del connection.root()["news"]
+            database.pack(time.time())
+            return scan_oids(snapshot)
+
+        monkeypatch.setattr(PinnedSnapshot, "scan_oids", pack_and_scan)
+        export_file_storage(database.storage, str(tmp_path / "Copy.fs"))
+        with closing(ZODB.DB(str(tmp_path / "Copy.fs"))) as copy:
+            assert dict(open_connection(copy)[1]["news"]) == {}
+
     def test_description_cannot_hide_a_transaction(self, database):
         for description in "tidemark gc", "tidemark blob chunks", "tidemark references":
             with database.transaction(description) as connection:
@@ -65,7 +147,7 @@ class TestSharedDatabase:
         news = root["news"]
         with database.transaction() as connection:
             del connection.root()["news"]
-        database.pack(time.time())
+        database.storage.pack(None, referencesf)  # As zodbpack does for a negative --days.
         root["home"]["archive"] = news
         with pytest.raises((ConflictError, DanglingReferenceError)):
             manager.commit()

@@ -83,8 +83,12 @@ class TestUndo(
 
     def testTransactionalUndoIterator(self):
         """Its last step expects ``data_txn``, a FileStorage's pointer to an equal record."""
-        with pytest.raises(AssertionError, match="Lists differ.*None"):
-            super().testTransactionalUndoIterator()
+
+        def compare_without_pointers(actual, expected, msg=None):
+            assert actual == [(oid, None) for oid, _ in expected]
+
+        self.addTypeEqualityFunc(list, compare_without_pointers)
+        super().testTransactionalUndoIterator()
 
 
 class TestIterator(

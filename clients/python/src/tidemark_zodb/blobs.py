@@ -5,10 +5,34 @@ import tempfile
 from operator import methodcaller
 
 from ZODB.blob import rename_or_copy_blob
+from ZODB.Connection import Connection
 from ZODB.POSException import POSKeyError
 
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.revisions import Revision
+
+
+class ActiveBlobs:
+    """The blobs of one connection that hold the path of a file, which the agent may evict.
+
+    ``Blob.open`` copies that file for an append without asking the storage. If it is missing, the
+    blob keeps the empty copy even after an abort, and a retry commits that. So each transaction
+    activates its blobs again, which requests their files.
+    """
+
+    def __init__(self) -> None:
+        self._oids: set[bytes] = set()
+
+    def add_oid(self, oid: bytes) -> None:
+        self._oids.add(oid)
+
+    def deactivate_blobs(self, connection: Connection) -> None:
+        for oid in list(self._oids):
+            blob = connection._cache.get(oid)
+            if blob is not None:
+                blob._p_deactivate()  # It stays active while it has an open file.
+            if blob is None or blob._p_changed is None:
+                self._oids.discard(oid)
 
 
 def load_blob_path(

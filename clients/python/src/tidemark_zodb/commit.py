@@ -26,6 +26,7 @@ from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, U
 from tidemark_zodb.metadata import STATE_LABEL, CommitDetails
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.revisions import RevisionReader
+from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import MAX_TID
 from tidemark_zodb.state import STATE_OID, DatabaseState, decode_state, encode_state
 
@@ -64,6 +65,8 @@ class PendingCommit:
         self.update_state: StateUpdate | None = self._end_copy
         self.allows_dangling_references = False
         self.undone_tids: set[int] = set()
+        # What the server cannot validate. They run after each grant, whose locks keep them true.
+        self.grant_checks: list[Callable[[], None]] = []
         # Whether the writes replace any current revision.
         self.overwrites = False
         self.merged_oids: set[bytes] = set()
@@ -222,9 +225,12 @@ class PendingCommit:
         for vote_index in range(_MAX_VOTES):
             may_reserve = may_merge and (vote_index > 0 or len(self.writes) >= _LARGE_COMMIT_WRITES)
             try:
-                self._commit_id = self._pool.retry_while_disconnected(
+                commit_id = self._pool.retry_while_disconnected(
                     functools.partial(self._send_vote, builder.snapshot, may_reserve)
                 )
+                for check_grant in self.grant_checks:
+                    check_grant()
+                self._commit_id = commit_id
                 return
             except VoteConflict as conflict:
                 if not may_reserve:
@@ -236,7 +242,14 @@ class PendingCommit:
                     raise ConflictError(str(error)) from error
                 builder.check_new_references(self.writes)
                 self.allows_dangling_references = True
+                self.grant_checks.append(self._check_references)
         raise ConflictError(f"The objects changed again in each of {_MAX_VOTES} votes")
+
+    def _check_references(self) -> None:
+        """A target may have been deleted before the grant of a vote that allows dangling ones."""
+        assert self._builder is not None
+        PinnedSnapshot(self._pool.endpoint).close()  # Later loads include every saved commit.
+        self._builder.check_new_references(self.writes)
 
     def _send_vote(self, snapshot: bytes, may_reserve: bool) -> bytes:
         if self._connection is None or self._connection.is_broken:
@@ -305,7 +318,7 @@ class PendingCommit:
         """Return the commit's TID, or 0 if it was not saved and never will be."""
         assert self._connection is not None
         try:
-            if self._list_later_commits():
+            if self.grant_checks or self._list_later_commits():
                 tid = self._connection.finish_if_held()
             else:
                 tid = self._connection.finish()

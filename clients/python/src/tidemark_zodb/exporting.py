@@ -58,7 +58,7 @@ def export_file_storage(
 def _iterate_transactions(snapshot: PinnedSnapshot) -> Iterator[tuple[Transaction, bytes | None]]:
     """The last one comes with the highest deleted OID, if that is above all others."""
     previous, highest_oid = None, z64
-    for transaction in iterate_state(snapshot, z64, " "):
+    for transaction in iterate_state(snapshot, z64, " ", snapshot.tid):
         if previous is not None:
             yield previous, None
         previous = transaction

@@ -3,9 +3,13 @@
 import contextlib
 import itertools
 from collections.abc import Generator, Iterator
+from typing import cast
 
 from ZODB.BaseStorage import DataRecord, TransactionRecord
-from ZODB.utils import maxtid, p64, u64, z64
+from ZODB.interfaces import IStorageTransactionInformation
+from ZODB.POSException import ReadConflictError, StorageError
+from ZODB.utils import maxtid, p64, readable_tid_repr, u64, z64
+from zope.interface import implementer
 
 from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.metadata import decode_details
@@ -13,6 +17,7 @@ from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
+from tidemark_zodb.state import MARKER_OID
 
 # The horizon may pass a TID before the servers learn of its pin.
 _HORIZON_MARGIN_MICROSECONDS = 5_000_000
@@ -33,12 +38,54 @@ class Transaction(TransactionRecord):
         return iter(self._records)
 
 
+@implementer(IStorageTransactionInformation)
+class _DeferredTransaction:
+    """The next of ``transactions``, which is read on its first use."""
+
+    def __init__(self, transactions: Iterator[Transaction]) -> None:
+        self._transactions = transactions
+        self._transaction: Transaction | None = None
+
+    def load_transaction(self) -> Transaction:
+        if self._transaction is None:
+            self._transaction = next(self._transactions, None)
+        if self._transaction is None:
+            raise StorageError("The iterator has failed or is closed; open another")
+        return self._transaction
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self.load_transaction(), name)
+
+    def __iter__(self) -> Iterator[DataRecord]:
+        return iter(self.load_transaction())
+
+
 def open_iterator(
     endpoint: Endpoint, start: bytes | None, stop: bytes | None
 ) -> Generator[Transaction, None, None]:
     """Yield the transactions from ``start`` to ``stop``, inclusive, that are saved at this call."""
-    transactions = _iterate_transactions(PinnedSnapshot(endpoint), start or z64)
+    snapshot = PinnedSnapshot(endpoint)
+    transactions = _iterate_transactions(snapshot, start or z64)
+    revisions = snapshot.revisions
+    if not (start or stop) and any(
+        revisions.find_at(oid, snapshot.tid) for oid in (MARKER_OID, z64)
+    ):
+        return _defer_first_transaction(transactions)
     return _limit_transactions(transactions, stop or maxtid)
+
+
+def _defer_first_transaction(
+    transactions: Generator[Transaction, None, None],
+) -> Generator[Transaction, None, None]:
+    """zodbconvert takes one transaction to learn whether its destination has any.
+
+    Reading the first one takes a scan of all objects, and fails while a copied transaction is
+    partly saved. The generator has no ``finally``, so that one stays usable after it is closed.
+    """
+    first = _DeferredTransaction(transactions)
+    yield cast(Transaction, first)
+    first.load_transaction()
+    yield from transactions
 
 
 def _limit_transactions(
@@ -53,6 +100,7 @@ def _iterate_transactions(
 ) -> Generator[Transaction, None, None]:
     with contextlib.closing(snapshot):
         last_tid = snapshot.tid
+        _check_start(snapshot.revisions, start)
         base_tid = find_base_tid(snapshot.pool, snapshot.token)
         if horizon_tid := snapshot.pool.call(lambda connection: connection.get_horizon_tid()):
             base_tid = max(base_tid, horizon_tid + _HORIZON_MARGIN_MICROSECONDS)
@@ -61,7 +109,7 @@ def _iterate_transactions(
         after_tid = min(last_tid, max(base_tid, to_tid(start) - 1))
         snapshot.move_to(after_tid)
         if base_tid > 0 and start <= to_serial(base_tid):
-            yield from iterate_state(snapshot, start, "p")
+            yield from iterate_state(snapshot, start, "p", last_tid)
         revisions = snapshot.revisions
         for commit in iterate_commits(snapshot.pool, snapshot.token, after_tid, last_tid):
             fields = decode_details(commit.details, commit.tid)
@@ -77,15 +125,38 @@ def _iterate_transactions(
             yield Transaction(fields, records)
 
 
-def iterate_state(snapshot: PinnedSnapshot, start: bytes, status: str) -> Iterator[Transaction]:
+def _check_start(revisions: RevisionReader, start: bytes) -> None:
+    """Refuse a copy back to a source whose last serial is above those of later commits."""
+    state = revisions.load_state()
+    copied_tid = to_tid(state.copied_serial)
+    if (
+        state.is_copying
+        or copied_tid <= state.copy_end_tid
+        or u64(start) - 1 != u64(state.copied_serial)
+    ):
+        return
+    with contextlib.suppress(ReadConflictError):
+        if revisions.load_state(copied_tid).is_copying:
+            return
+    raise StorageError(
+        f"The last copied transaction, {readable_tid_repr(state.copied_serial)}, was ahead of the"
+        " servers' clock, so a start after it would skip commits; copy into a new storage"
+    )
+
+
+def iterate_state(
+    snapshot: PinnedSnapshot, start: bytes, status: str, last_tid: int
+) -> Iterator[Transaction]:
     """Yield the records with serials from ``start`` on, grouped by their serials, in order.
 
     A reader that has a ``start`` may hold older revisions, so it also gets the deletions since.
+    What was collected up to ``last_tid`` is omitted. A later pack may collect what the snapshot
+    still reaches.
     """
     state = snapshot.revisions.load_state(snapshot.tid)
     keys = []
     for oid, version in snapshot.load_versions(snapshot.scan_oids()):
-        if version[2] != MAX_TID and snapshot.revisions.is_collected(oid):
+        if version[2] <= last_tid and snapshot.revisions.is_collected(oid, last_tid):
             continue
         if revision := to_revision(version):
             serial = revision.serial

@@ -80,7 +80,8 @@ def decode_details(details: CommitDetails, tid: int) -> TransactionRecord:
     label, metadata = details
     serial, status = to_serial(tid), b" "
     if metadata.startswith(_COPY_MAGIC):
-        _, serial, status = _COPY_HEADER.unpack_from(metadata)
+        _, copied_serial, status = _COPY_HEADER.unpack_from(metadata)
+        serial = min(copied_serial, serial)  # As for its records, if the source's clock was ahead.
         metadata = metadata[_COPY_HEADER.size :]
     if not metadata.startswith(_MAGIC):
         return TransactionRecord(serial, status.decode(), b"", label, b"")

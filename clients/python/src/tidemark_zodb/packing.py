@@ -28,12 +28,20 @@ _logger = logging.getLogger(__name__)
 
 
 def pack_database(
-    endpoint: Endpoint, pack_seconds: float, find_references: ReferenceFinder, gc: bool | None
+    endpoint: Endpoint,
+    pack_seconds: float | None,
+    find_references: ReferenceFinder,
+    gc: bool | None,
 ) -> None:
-    """``gc`` None collects unless the database was ever opened beside others."""
+    """Without ``pack_seconds`` it packs to the last commit.
+
+    ``gc`` None collects unless the database was ever opened beside others.
+    """
     with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
         state = snapshot.revisions.load_state()
-        pack_tid = min(int(pack_seconds * 1_000_000), snapshot.tid)
+        pack_tid = snapshot.tid
+        if pack_seconds is not None:
+            pack_tid = min(int(pack_seconds * 1_000_000), pack_tid)
         if pack_tid <= 0 or next(snapshot.scan_oids(), None) is None:
             return
     if gc is None and (state.is_mounted or endpoint.is_mounted):

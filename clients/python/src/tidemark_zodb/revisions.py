@@ -133,8 +133,8 @@ class RevisionReader:
                 return
             tid, later_serial = start_tid - 1, entry.serial
 
-    def is_collected(self, oid: bytes) -> bool:
-        stored_bytes, start_tid, _ = self.load_version(oid, MAX_TID)
+    def is_collected(self, oid: bytes, tid: int) -> bool:
+        stored_bytes, start_tid, _ = self.load_version(oid, tid)
         return (
             stored_bytes is None and start_tid > 0 and self.find_commit(start_tid).is_collection()
         )

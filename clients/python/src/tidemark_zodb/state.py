@@ -6,6 +6,8 @@ from typing import Final, NamedTuple
 from ZODB.POSException import StorageError
 from ZODB.utils import p64, z64
 
+from tidemark_zodb.serials import to_serial
+
 STATE_OID: Final = p64(2**40 - 2)
 
 # While this object exists, the servers refuse every other load and every commit that ignores it.
@@ -48,4 +50,6 @@ def decode_state(stored_bytes: bytes | None, start_tid: int) -> DatabaseState:
             f" {_VERSION}; upgrade tidemark-zodb"
         )
     state = DatabaseState(*_FORMAT.unpack(stored_bytes)[1:])
+    # An imported file's last serial may lie in the future.
+    state = state._replace(pack_serial=min(state.pack_serial, to_serial(start_tid)))
     return state._replace(copy_end_tid=start_tid) if state.is_copying else state

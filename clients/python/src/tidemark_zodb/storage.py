@@ -27,7 +27,7 @@ from ZODB.utils import maxtid, z64
 from zope.interface import implementer
 
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
-from tidemark_zodb.blobs import consume_file, load_blob_path
+from tidemark_zodb.blobs import ActiveBlobs, consume_file, load_blob_path
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.commit import PendingCommit, resolve_commit
 from tidemark_zodb.conflicts import Store, WriteBuilder
@@ -105,6 +105,7 @@ class TidemarkStorage:
         self._checks_pickles = False
         # The wrapper whose blob methods this instance's connection does not call.
         self._bypassed_blob_wrapper: object = None
+        self._active_blobs = ActiveBlobs()
         self._current_records = CurrentRecords()
         # The server orders concurrent commits, so there is no commit lock to be left held.
         self._commits: weakref.WeakKeyDictionary[TransactionMetaData, PendingCommit] = (
@@ -167,6 +168,7 @@ class TidemarkStorage:
                 self._bypassed_blob_wrapper = owner
         if connection is not None:
             record_mount(self._pool, connection, self.isReadOnly())
+            self._active_blobs.deactivate_blobs(connection)
         return self._snapshots.advance(self._is_explicit_begin, connection)
 
     def _load_stored_root(self) -> bytes | None:
@@ -307,7 +309,10 @@ class TidemarkStorage:
 
     def loadBlob(self, oid: bytes, serial: bytes) -> str:
         self._check_blobs_are_wrapped()
-        revision = to_revision(self._snapshots.load(oid)) if self._reads_snapshots else None
+        revision = None
+        if self._reads_snapshots:
+            self._active_blobs.add_oid(oid)
+            revision = to_revision(self._snapshots.load(oid))
         if revision is None or revision.serial != serial:
             revision = self._revisions.find_by_serial(oid, serial)
         return load_blob_path(self._pool, self._require_snapshot(), oid, revision)
@@ -523,7 +528,9 @@ class TidemarkStorage:
             self._undos[transaction] = Undo(self._pool.endpoint, commit, self._create_builder())
         return z64, self._undos[transaction].undo_transaction(transaction_id)
 
-    def pack(self, pack_time: float, referencesf: ReferenceFinder, gc: bool | None = None) -> None:
+    def pack(
+        self, pack_time: float | None, referencesf: ReferenceFinder, gc: bool | None = None
+    ) -> None:
         self._check_writable()
         pack_database(
             self._pool.endpoint, pack_time, referencesf, self._pack_gc if gc is None else gc

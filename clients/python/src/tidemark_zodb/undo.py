@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from ZODB.POSException import ConflictError, DanglingReferenceError, ReadConflictError, UndoError
 from ZODB.TimeStamp import TimeStamp
-from ZODB.utils import oid_repr, readable_tid_repr, z64
+from ZODB.utils import oid_repr, z64
 
 from tidemark_zodb.agent import Commit
 from tidemark_zodb.commit import PendingCommit
@@ -52,6 +52,7 @@ class Undo:
         self._builder = builder
         # Later commits are searched for references to deleted objects from here on.
         self._searched_tid = MAX_TID
+        commit.grant_checks.append(self._check_deletions)
 
     def undo_transaction(self, transaction_id: bytes) -> list[bytes]:
         """Return the OIDs that the undo writes. A refusal adds nothing to the commit."""
@@ -69,6 +70,8 @@ class Undo:
                 raise UndoError(f"The history no longer has the transaction: {error}") from error
         for oid, store in stores.items():
             self._commit.add_store(oid, store)
+            if store.record is None and store.read_serial == z64:
+                del self._commit.stores[oid]  # An earlier undo in this commit had restored it.
         self._commit.undone_tids.add(tid)
         self._searched_tid = min(self._searched_tid, tid)
         return list(stores)
@@ -102,13 +105,12 @@ class Undo:
 
     @contextlib.contextmanager
     def check_vote(self) -> Iterator[None]:
-        """Surround the vote, whose locks keep further references to deleted objects out."""
+        """Surround the vote. Most of the search precedes it, so that it holds its locks briefly."""
         self._check_deletions()
         try:
             yield
         except (ConflictError, DanglingReferenceError) as error:
             raise UndoError(f"A later transaction or a pack prevents the undo: {error}") from error
-        self._check_deletions()
 
     def _check_deletions(self) -> None:
         """Refuse to delete an object to which a later transaction has left a reference."""
@@ -116,20 +118,30 @@ class Undo:
         deleted_oids = {oid for oid, store in stores.items() if store.record is None}
         if not deleted_oids:
             return
+        # A merge keeps a second reference from one object, which no commit has listed as a link.
+        for oid, write in self._commit.writes.items():
+            _check_references(oid, write.referenced_oids or [], deleted_oids)
         with contextlib.closing(PinnedSnapshot(self._endpoint)) as snapshot:
             for commit in iterate_commits(
                 snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
             ):
                 for oid in commit.oids if deleted_oids.intersection(commit.linked_oids) else ():
-                    latest = stores.get(oid) or snapshot.revisions.find_at(oid, snapshot.tid)
-                    record = latest.record if latest else None
-                    for target in deleted_oids.intersection(self._builder.list_references(record)):
-                        raise UndoError(
-                            f"Transaction {readable_tid_repr(to_serial(commit.tid))} has linked the"
-                            f" object, which the undo would delete, from {oid_repr(oid)}",
-                            target,
+                    if oid not in stores and (
+                        latest := snapshot.revisions.find_at(oid, snapshot.tid)
+                    ):
+                        _check_references(
+                            oid, self._builder.list_references(latest.record), deleted_oids
                         )
             self._searched_tid = snapshot.tid
+
+
+def _check_references(oid: bytes, referenced_oids: list[bytes], deleted_oids: set[bytes]) -> None:
+    for target in deleted_oids.intersection(referenced_oids):
+        raise UndoError(
+            "A later transaction has linked the object, which the undo would delete,"
+            f" from {oid_repr(oid)}",
+            target,
+        )
 
 
 def _replace_content(store: Store, revision: Revision | None) -> Store:

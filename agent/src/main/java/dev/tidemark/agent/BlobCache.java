@@ -6,9 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -165,11 +167,16 @@ public final class BlobCache {
   }
 
   private void deleteAbandonedFiles(Path temporaryDirectory) throws IOException {
-    long minModifiedMillis = clock.instant().minus(MAX_TEMPORARY_AGE).toEpochMilli();
+    Instant minChangeTime = clock.instant().minus(MAX_TEMPORARY_AGE);
     for (Path file : listFiles(temporaryDirectory)) {
-      // A worker may delete its file meanwhile, which these calls tolerate.
-      if (file.toFile().isFile() && file.toFile().lastModified() < minModifiedMillis) {
-        Files.deleteIfExists(file);
+      try {
+        // A file that a worker has moved here keeps its modification time.
+        FileTime changeTime = (FileTime) Files.getAttribute(file, "unix:ctime");
+        if (Files.isRegularFile(file) && changeTime.toInstant().isBefore(minChangeTime)) {
+          Files.delete(file);
+        }
+      } catch (NoSuchFileException _) {
+        // Its worker has deleted it meanwhile.
       }
     }
   }

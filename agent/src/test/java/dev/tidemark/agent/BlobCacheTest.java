@@ -7,7 +7,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,19 @@ class BlobCacheTest {
         .hasMessageContaining("first.blob");
     assertThat(directory.resolve("partial")).isEmptyDirectory();
     assertThat(requestFile(cache, "first")).hasBinaryContent(CONTENT);
+  }
+
+  @Test
+  void deletesOnlyTemporaryFilesThatArrivedLongAgo() throws IOException {
+    now = Instant.now();
+    Path file = Files.createFile(openCache().getTemporaryDirectory().resolve("consumed"));
+    Files.setLastModifiedTime(file, FileTime.from(now.minus(Duration.ofDays(30))));
+    openCache();
+    assertThat(file).exists();
+
+    now = now.plus(Duration.ofDays(8));
+    openCache();
+    assertThat(file).doesNotExist();
   }
 
   private BlobCache openCache() throws IOException {

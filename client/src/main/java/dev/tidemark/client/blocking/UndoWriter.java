@@ -16,11 +16,14 @@ import dev.tidemark.client.undo.MapUndo;
 import dev.tidemark.client.undo.MapUndo.KeyUndo;
 import dev.tidemark.client.undo.UndoPlan;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -115,6 +118,12 @@ final class UndoWriter {
     checkRestorable(target);
     references.addChange(current.referencedOids(), target.referencedOids());
     byte[] data = target.data();
+    // ZODB's iterator and blobs rely on a serial that rises with each revision.
+    if (data != null
+        && ZodbRecords.hasHeader(ByteBuffer.wrap(data))
+        && transaction.exists(Limits.CLIENT_STATE_OID)) {
+      data = ZodbRecords.clearSerial(data);
+    }
     if (current.kind().isProtected() || target.kind().isProtected()) {
       hasProtectedObject = true;
       restorer.restoreObject(current, target);

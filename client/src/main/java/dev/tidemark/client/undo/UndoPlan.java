@@ -2,6 +2,7 @@ package dev.tidemark.client.undo;
 
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
@@ -59,7 +60,10 @@ public final class UndoPlan {
     undoneTids.add(tid);
     WriteSet writeSet = WriteSet.decode(commit);
     for (long oid : writeSet.objectOids()) {
-      firstTidsByOid.putIfAbsent(oid, tid);
+      // The ZODB storage's state records events, such as a pack, that no undo takes back.
+      if (oid != Limits.CLIENT_STATE_OID) {
+        firstTidsByOid.putIfAbsent(oid, tid);
+      }
     }
     for (WrittenMap write : writeSet.maps()) {
       if (write.scope() == WrittenMap.Scope.INDEX) {

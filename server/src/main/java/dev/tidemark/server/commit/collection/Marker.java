@@ -10,6 +10,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.UploadManifest;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MalformedTreeException;
@@ -44,9 +45,6 @@ final class Marker {
    * A few pending objects bypass the bitmap, so that a linked list does not search it each time.
    */
   private static final int MAX_FRONTIER_OIDS = 64;
-
-  /** The bytes {@code 00 'T' 'M' 'Z'}, which start a ZODB record that keeps an imported serial. */
-  private static final int IMPORTED_RECORD_PREFIX = 0x00544d5a;
 
   private final StoreReader store;
   private final ChangeLog changeLog;
@@ -248,9 +246,7 @@ final class Marker {
           "does not state its references",
           "Store it again with References.of, or for ZODB use pack");
     }
-    if (!importedReferencesVerified
-        && data.remaining() >= Integer.BYTES
-        && data.getInt() == IMPORTED_RECORD_PREFIX) {
+    if (!importedReferencesVerified && ZodbRecords.hasHeader(data)) {
       throw createRefusal(
           version,
           "is an imported ZODB record, whose empty reference list may be wrong",

@@ -1,0 +1,11 @@
+# Bug 408: a restarting agent deleted the file of an uncommitted blob
+
+**Found by** an independent model-written test of the ZODB storage.
+
+**Symptom.** A transaction had passed a file that was last modified a month ago to `consumeFile`. After an agent's restart its commit raised `FileNotFoundError`, and the file was gone.
+
+**Cause.** The agent deletes temporary files after 7 days, by their modification time, which a rename keeps.
+
+**Fix.** It uses the time of the last status change, which a rename sets.
+
+**Test.** `BlobCacheTest.deletesOnlyTemporaryFilesThatArrivedLongAgo`.
