@@ -44,6 +44,24 @@ taken at the start, and the new one every key taken since. A hit in the old one 
 This needs the old index to be exact. One of release 0.2 or 0.3 [may lack members](bugs/bug-55-index-bypassed.md), and one of another tokenizer has other keys, so those
 still refuse new keys. Accepting them would save duplicates, at which the rebuild then stops.
 
+## Measurements
+
+`bench bulk` at 667a01e9, with the client and the servers on **four cores** of a busy host, which they saturate. The runs last 10 to 15 s, so the CPU times include
+compilation. Rates are articles a second; the other figures are for one article.
+
+| Servers, articles | Job | Rate | Client, µs | Servers, µs | Written, KB |
+|---|---|---|---|---|---|
+| 1, 100,000 | Load | 6,640, 6,850 | 274, 261 | 315, 310 | 40 |
+| | Rebuild, with the drop | 9,894, 9,566 | 189, 188 | 184, 203 | 29 |
+| 3, 50,000 | Load | 3,387 | 322 | 849 | 74 |
+| | Rebuild, with the drop | 6,331 | 206 | 391 | 41 |
+
+With `-Xmx256m` for the client and one server, the rates were 3,761 and 5,590. The gains include those of sorted runs, and were not measured without them.
+
+With more cores, three limits come next. Apply is about a fifth of a server's CPU time, and 60% of it compresses and indexes the words for the runs' table.
+A standalone server would write 0.6 to 0.8 GB/s at 20,000 a second, since it writes each word to the log, the table, a run and each merge, and all but the first
+to the node mirror too. And the benchmark's generator, on the one thread that reads the stream, is a sixth of the client's time.
+
 ## What went wrong
 
 - A server names any of the damaged objects of one load, so a build sometimes stopped at the second one. It now halves the load until it has an intact prefix.
