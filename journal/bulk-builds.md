@@ -58,7 +58,11 @@ compilation. Rates are articles a second; the other figures are for one article.
 
 With `-Xmx256m` for the client and one server, the rates were 3,761 and 5,590. The gains include those of sorted runs, and were not measured without them.
 
-With more cores, three limits come next. Apply is about a fifth of a server's CPU time, and 60% of it compresses and indexes the words for the runs' table.
+On 32 quiet cores, bcc124bb ran once with 400,000 articles. One server loaded 12,449 a second and rebuilt 13,278; three on one disk, 9,253 and 11,455. **The aim of 20,000 is
+missed.** The loads wrote 440 and 650 MB/s and used only 6 and 9 cores, so the disk probably sets them. That was not profiled, and the pacing of
+[admission](commit-admission.md) is not ruled out.
+
+The profiles on four cores show three limits. Apply is about a fifth of a server's CPU time, and 60% of it compresses and indexes the words for the runs' table.
 A standalone server would write 0.6 to 0.8 GB/s at 20,000 a second, since it writes each word to the log, the table, a run and each merge, and all but the first
 to the node mirror too. And the benchmark's generator, on the one thread that reads the stream, is a sixth of the client's time.
 
