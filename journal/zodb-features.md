@@ -80,7 +80,7 @@ Scans take 55 µs a record, which is about one request to the agent. Reads throu
 
 A model-written test compared 500-step random sequences with a FileStorage: writes, blobs, undo of one or two transactions, packs, historical connections, and incremental copies into
 a file and into a second cluster, also with a retention of 2 s. Another ran five writers that relink garbage beside a continuous pack and undo, while agents, workers and primaries were killed.
-They and reading found bugs 400 to 408. In one sequence the FileStorage's own pack deleted a reachable object, so it is no oracle for packs. zodbconvert, zodbpack, zodbupdate,
+They and reading found bugs 400 to 409. In one sequence the FileStorage's own pack deleted a reachable object, so it is no oracle for packs. zodbconvert, zodbpack, zodbupdate,
 zc.zodbdgc and zc.zlibstorage were read and not run, since neither conda-forge nor Debian has them.
 
 The tests' time went to starting four JVMs for each of about 170 databases. A class data sharing archive cut one database's CPU time from 5.9 s to 4.0 s, and the serial collector to 3.6 s (two runs each).

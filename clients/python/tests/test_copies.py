@@ -180,6 +180,42 @@ def test_split_transaction_is_atomic_and_resumes(deployment, source, monkeypatch
         assert [tag["key"] for tag in tags] == list(range(9000))
 
 
+def test_deletion_of_a_deleted_object_is_copied(deployment, source, monkeypatch):
+    """A source may repeat a deletion, and so does the copy of a split transaction that resumes."""
+    storage = TidemarkStorage(deployment.socket_path)
+    add_page(source, "news")
+    page_oid = list_pages(source)["news"][0]
+    with source.transaction() as connection:
+        source.undo(source.undoLog(0, 1)[0]["id"], connection.transaction_manager.get())
+    storage.copyTransactionsFrom(source.storage)
+    for max_unsplit_objects in 100, 0:
+        monkeypatch.setattr(restoring, "_MAX_UNSPLIT_OBJECTS", max_unsplit_objects)
+        transaction, serial = TransactionMetaData(), p64(u64(source.lastTransaction()) + 1)
+        source.storage.tpc_begin(transaction, serial)
+        source.storage.restore(page_oid, serial, None, "", None, transaction)
+        source.storage.tpc_vote(transaction)
+        source.storage.tpc_finish(transaction)
+        copy_incrementally(source.storage, storage)
+        assert storage.lastTransaction() == source.lastTransaction()
+        assert load_current(storage, z64) == load_current(source.storage, z64)
+        with pytest.raises(POSKeyError):
+            load_current(storage, page_oid)
+
+
+def test_pack_between_copies_keeps_what_the_source_links_again(deployment, source):
+    storage = TidemarkStorage(deployment.socket_path)
+    with source.transaction() as connection:
+        del connection.root()["home"]
+    storage.copyTransactionsFrom(source.storage)
+    with open_database(deployment) as database:
+        database.pack(time.time())
+    with source.transaction() as connection:
+        source.undo(source.undoLog(0, 1)[0]["id"], connection.transaction_manager.get())
+    copy_incrementally(source.storage, storage)
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)
+
+
 def test_start_inside_packed_history_skips_no_change(deployment, tmp_path):
     with (
         open_database(deployment) as database,

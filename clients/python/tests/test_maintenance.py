@@ -225,7 +225,7 @@ def test_first_pack_corrects_reference_lists(deployment, tmp_path):
             file.store(oid, z64, pickle.dumps(record, 3) + pickle.dumps(None, 3), "", transaction)
         file.tpc_vote(transaction)
         serial = file.tpc_finish(transaction)
-    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+    with closing(TidemarkStorage(deployment.socket_path, pack_gc=True)) as storage:
         import_file_storage(str(tmp_path / "Data.fs"), storage)
         with pytest.raises(StorageError, match="references of object 0x00 are unknown"):
             storage.pack(time.time(), lambda record: referencesf(record[::-1]))

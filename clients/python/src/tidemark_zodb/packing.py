@@ -35,7 +35,7 @@ def pack_database(
 ) -> None:
     """Without ``pack_seconds`` it packs to the last commit.
 
-    ``gc`` None collects unless the database was ever opened beside others.
+    ``gc`` None collects unless the database was ever opened beside others, or a copy may continue.
     """
     with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
         state = snapshot.revisions.load_state()
@@ -48,6 +48,12 @@ def pack_database(
         _logger.warning(
             "The pack collects no garbage: the database was opened beside others, whose references"
             " to it are invisible. Set pack-gc to true if they have none, and otherwise to false"
+        )
+        gc = False
+    if gc is None and state.is_copying:
+        _logger.warning(
+            "The pack collects no garbage: the database has only copied transactions, and their"
+            " source may link it again. Pack after the first commit, or set pack-gc to true"
         )
         gc = False
     with contextlib.closing(ConnectionPool(endpoint)) as pool:

@@ -1,8 +1,7 @@
 """Commits transactions that another storage has saved, under their own serials."""
 
 import contextlib
-import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ZODB.blob import is_blob_record
@@ -138,28 +137,41 @@ class CopiedCommit(PendingCommit):
         """Spare the vote a conflict for each 4,096 objects."""
         revisions = RevisionReader(self._pool)
         prefetch_objects(self._pool, list(self.stores))
-        for oid, store in self.stores.items():
+        for oid, store in list(self.stores.items()):
             stored_bytes, start_tid, _ = revisions.load_version(oid, MAX_TID)
             self.stores[oid] = store._replace(read_tid=start_tid)
-            if stored_bytes is None and start_tid > 0:
+            is_deleted = stored_bytes is None and start_tid > 0
+            if is_deleted and store.record is None:
+                del self.stores[oid]  # The servers refuse a second deletion.
+            elif is_deleted:
                 self.undone_tids.add(start_tid)  # The source has undone that deletion.
 
     def _commit_leading_parts(self, builder: WriteBuilder, details: CommitDetails) -> None:
         """Leave this commit with the end of the marker, and the new state."""
         marker = _MARKER_PREFIX + self.serial + encode_state(self._state)
-        # No blob can be uploaded while the marker exists, so the part that creates it has them all.
-        blobs = {oid: store for oid, store in self.stores.items() if store.blob_path}
-        records = ((oid, store) for oid, store in self.stores.items() if oid not in blobs)
-        batches = split_batches(records, lambda item: len(item[1].record or b""))
-        parts = itertools.chain([] if self._is_resumed else [blobs], map(dict, batches))
-        for index, stores in enumerate(parts):
+
+        def create_part(stores: Iterable[tuple[bytes, Store]]) -> PendingCommit:
             part = PendingCommit(self._pool)
             part.allows_dangling_references = part.overwrites = True
-            part.stores = stores
+            part.stores = dict(stores)
             part.writes[MARKER_OID] = Write(0, marker, [])
-            is_first = index == 0 and not self._is_resumed
-            part.update_state = self._check_and_keep_state if is_first else None
+            part.update_state = None
+            return part
+
+        # No blob can be uploaded while the marker exists, so the part that creates it has them all.
+        if not self._is_resumed:
+            part = create_part(item for item in self.stores.items() if item[1].blob_path)
+            part.update_state = self._check_and_keep_state
             commit_stores(part, builder, details)
+        # The servers refuse a second deletion, and under the marker no load reveals the first.
+        deleted_oids = (oid for oid, store in self.stores.items() if store.record is None)
+        for oids in split_batches(deleted_oids, len):
+            part = create_part([])
+            part.writes.update(dict.fromkeys(oids, Write(0, b"", [])))
+            commit_stores(part, builder, details)
+        records = (item for item in self.stores.items() if not item[1].blob_path)
+        for batch in split_batches(records, lambda item: len(item[1].record or b"")):
+            commit_stores(create_part(batch), builder, details)
         self.stores = {}
         self.update_state = None
         self.writes[MARKER_OID] = Write(0, None)

@@ -79,7 +79,7 @@ class TidemarkStorage:
     ``timeout`` is how many seconds a call waits for an absent agent. With ``server_sync``, each
     snapshot includes every commit saved before it, at the cost of a round through the cluster.
     ``pack_gc`` says whether a pack deletes unreachable objects. By default it does, unless the
-    database was ever opened beside others.
+    database was ever opened beside others, or has only copied transactions.
     """
 
     def __init__(
