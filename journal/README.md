@@ -35,6 +35,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The client cache](client-cache.md)
 - [The caller reads its own reply](caller-reads.md)
 - [Fewer dependent misses](fewer-misses.md)
+- [Popular objects: reports, rankings, pushes and preloads](popular-objects.md)
 - [Choosing and leaving a server](server-choice.md)
 - [Compression at the client](compression.md)
 - [Transport and TLS](transport.md)

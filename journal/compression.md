@@ -12,7 +12,7 @@ half compressible.
 |---|---|
 | In each server's store | Three compressions per write and one expansion per load, on the servers; the log and the sockets gain nothing. Not built |
 | At the committing client, expanded on every read | One compression, but every cache hit allocates and expands. Not built |
-| At the committing client, expanded once before the cache | Chosen |
+| At the committing client, expanded once before the cache | Chosen. A nearly full cache now keeps its less read objects compressed ([popular-objects.md](popular-objects.md)) |
 
 The stored database of 2 million objects fell from 9.2 GiB of payload to about 5.6 GB per server. In
 a profile at scale 3, compression took 0.13 cores and expansion 0.03, over all 400 clients. Its

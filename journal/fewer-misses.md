@@ -41,7 +41,8 @@ of a render at 1x for a client that knows every object's popularity. The model's
 objects to matter. The gain is in the 13,860 parents of leaves: a client reads a typical one less often than it changes. That
 also explains why refreshing by a client's own counts removed only 3 to 8% of the misses (`candidates.md`): no client reads
 those nodes often enough to learn their value. Only a server knows it. Pushing them costs six objects per saved miss, each
-written to a client's cache disk, and grows with the load. It pays only with a long round trip and spare capacity, and is not built.
+written to a client's cache disk, and grows with the load. We first judged that it pays only with a long round trip and spare capacity. It was built later
+([popular-objects.md](popular-objects.md)), and so was a prediction that learns from reports instead of the one below.
 
 **Predicted successors are built.** Clients render the same pages, so a server records which object each transaction loaded
 next, and sends it along once it has seen the pair three times. A successor that was sent is never asked for, so one

@@ -174,9 +174,7 @@ class RoundTripTest {
         snapshot ->
             List.of(900, 20, 1500, 333, 1200)
                 .forEach(n -> assertThat(snapshot.get(articles.get(n)).number()).isEqualTo(n));
-    for (int client = 0; client < 3; client++) {
-      assertThat(countRequests(openDatabase(), render)).isEqualTo(5);
-    }
+    assertThat(countRequests(openDatabase(), render)).isEqualTo(5);
     // The server learns from reports, which leave with the clients' next pings.
     ObjectDatabase reader =
         await()
