@@ -38,6 +38,25 @@ nothing, because the replication port can work while the primary's client port i
 
 Merge debt of sorted runs belongs in `ApplyProgress.busyNanos`: a member that adds the merge time that its commits cause is paced by it, with no change on the primary.
 
+## A share that follows the log's latency
+
+No fixed share is right. `bench batch` beside `vandel` at 1x, on 32 quiet cores with one disk for three servers; one period of 4 s each.
+Without a job, the render p99 was 3.1 to 3.9 ms and the edit p99 8.4.
+
+| Job | Share | Render p99 | Edit p50 | Edit p99 | Of the job's rate alone | The servers' writes, MB/s |
+|---|---|---|---|---|---|---|
+| `rewrite` | 67% | 5.1 | 12.5 | 80 | 77% | 930 |
+| | 25% | 3.6 | 4.7 | 19 | 28% | 400 |
+| `upload` | 67% | 4.7 | 19 | 48 | 41% | 890 |
+| | 25% | 3.6 | 3.4 | 42 | 23% | 430 |
+| `map` | 67% | 7.6 | 26 | 246 | 120% | 420 |
+| | 25% | 5.6 | 6.0 | 57 | 83% | 190 |
+
+At neither share did a job keep half of its rate while the pages kept their limits. The pages come first, so the share now falls by a quarter after each 100 ms in which
+over 1% of the entries were late, and otherwise rises by 3%. On a disk with headroom it stays at two thirds. In the model of `ProposalQueueTest`, edits over 20 ms fell from over two thirds to under 2%.
+
+Only the time in the log counts. Time behind a job's commit in apply does not: one such commit delays the edits behind it at any share, so the job would fall to the floor without restoring their p99.
+
 ## Wrong guesses
 
 The first three were found by tests in virtual time (`ProposalQueueTest`, `CommitQueueTest`), and the others by `bench overload` and `bench batch`.

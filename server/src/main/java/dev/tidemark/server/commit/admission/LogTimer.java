@@ -17,7 +17,7 @@ final class LogTimer {
   /** The latency of any entry is the lowest in the last one or two such periods. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record LoggedEntry(long proposedNanos, long largeWork) {}
+  private record LoggedEntry(long proposedNanos, long largeWork, long earlierBusyNanos) {}
 
   private final Queue<LoggedEntry> entries = new ArrayDeque<>();
   private long lastAppliedNanos;
@@ -34,11 +34,14 @@ final class LogTimer {
   }
 
   void recordProposed(long largeWork, long nowNanos) {
-    entries.add(new LoggedEntry(nowNanos, largeWork));
+    entries.add(new LoggedEntry(nowNanos, largeWork, lastBusyNanos));
   }
 
-  /** Completes the oldest entry. {@code busyNanos} is the primary's total apply time. */
-  void recordApplied(long busyNanos, long nowNanos) {
+  /**
+   * Completes the oldest entry, and returns its time in the log beyond the latency of any entry.
+   * {@code busyNanos} is the primary's total apply time.
+   */
+  long recordApplied(long busyNanos, long nowNanos) {
     LoggedEntry entry = entries.remove();
     long startNanos = nowNanos - (busyNanos - lastBusyNanos);
     long latencyNanos = startNanos - entry.proposedNanos();
@@ -52,8 +55,10 @@ final class LogTimer {
       weightedNanos = weight * weightedNanos + (double) Math.max(0, waitNanos);
       weightedWork = weight * weightedWork + (double) entry.largeWork();
     }
+    long applyWaitNanos = lastBusyNanos - entry.earlierBusyNanos();
     lastAppliedNanos = nowNanos;
     lastBusyNanos = busyNanos;
+    return latencyNanos < 0 ? 0 : Math.max(0, latencyNanos - baseLatencyNanos - applyWaitNanos);
   }
 
   long estimateNanos(long largeWork) {

@@ -164,7 +164,9 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
 
   /** Takes the primary's own report after each of its entries. */
   public void recordOwnProgress(ApplyProgress report, long nowNanos) {
-    logTimer.recordApplied(report.busyNanos(), nowNanos);
+    long logDelayNanos = logTimer.recordApplied(report.busyNanos(), nowNanos);
+    jobPacer.recordLogDelay(logDelayNanos, nowNanos);
+    batchPacer.recordLogDelay(logDelayNanos, nowNanos);
     recordProgress(report, nowNanos);
   }
 

@@ -76,6 +76,7 @@ class ProposalQueueTest {
   private final class Writer {
     long savedWork;
     long maxLatencyNanos;
+    final List<Long> latenciesNanos = new ArrayList<>();
 
     Writer(long clientId, boolean batch, int threadCount, long work, long pauseNanos) {
       FlowKey flow = new FlowKey(clientId, batch, false, false);
@@ -90,6 +91,7 @@ class ProposalQueueTest {
           () -> {
             savedWork += work;
             maxLatencyNanos = Math.max(maxLatencyNanos, scheduler.getNanos() - startNanos);
+            latenciesNanos.add(scheduler.getNanos() - startNanos);
             scheduler.schedule(pauseNanos, () -> commit(flow, work, pauseNanos));
           };
       queue.addCommit(flow, new Commit(work, false, onApplied), startNanos);
@@ -106,6 +108,11 @@ class ProposalQueueTest {
   private long roundTripNanos = MILLISECOND;
   private long logNanosPerWork;
   private long logEndNanos;
+
+  /** The stores write in the background. While they are over 200 ms behind, log writes are late. */
+  private long storeNanosPerWork;
+
+  private long storeEndNanos;
   private long nextSequence;
   private boolean pollScheduled;
 
@@ -138,6 +145,25 @@ class ProposalQueueTest {
 
     assertThat(job.savedWork).isGreaterThan(workAlone / 2);
     assertThat(editor.maxLatencyNanos).isLessThan(roundTripNanos + 12 * MILLISECOND);
+  }
+
+  @Test
+  void jobYieldsWhileItsBackgroundWritesDelayTheLog() {
+    logNanosPerWork = 2_000;
+    storeNanosPerWork = 6_000;
+    Writer editor = addEditor();
+    Writer job = addJob(1_500);
+    runFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(30));
+
+    assertThat(editor.latenciesNanos.stream().filter(nanos -> nanos > 20 * MILLISECOND).count())
+        .isLessThan(editor.latenciesNanos.size() / 50);
+    assertThat(job.savedWork * storeNanosPerWork).isGreaterThan(15_000 * MILLISECOND);
+
+    storeNanosPerWork = 0;
+    runFor(Duration.ofSeconds(5));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(job.savedWork * logNanosPerWork).isGreaterThan(5_000 * MILLISECOND);
   }
 
   @Test
@@ -291,6 +317,7 @@ class ProposalQueueTest {
     for (Writer writer : writers) {
       writer.savedWork = 0;
       writer.maxLatencyNanos = 0;
+      writer.latenciesNanos.clear();
     }
     members.forEach(member -> member.maxLagNanos = 0);
     runFor(duration);
@@ -305,6 +332,11 @@ class ProposalQueueTest {
     for (Commit commit; (commit = queue.pollCommit(true, nowNanos)) != null; nextSequence++) {
       queue.recordEntry(nextSequence, nowNanos);
       logEndNanos = Math.max(logEndNanos, nowNanos) + logNanosPerWork * commit.work();
+      storeEndNanos = Math.max(storeEndNanos, nowNanos) + storeNanosPerWork * commit.work();
+      if (storeEndNanos - nowNanos > 200 * MILLISECOND) {
+        storeEndNanos = nowNanos + 200 * MILLISECOND;
+        logEndNanos = Math.max(logEndNanos, nowNanos + 30 * MILLISECOND);
+      }
       for (Member member : members) {
         member.applyEntry(nextSequence, commit);
       }
