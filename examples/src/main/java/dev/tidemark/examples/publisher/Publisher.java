@@ -63,6 +63,14 @@ public final class Publisher {
     return new Publisher(ObjectDatabase.open(client, Article.class));
   }
 
+  /**
+   * Rebuilds the indexes after an upgrade from Tidemark 0.3 or to another {@link Words#VERSION}.
+   * Call it once, outside any transaction. It writes nothing if they are current.
+   */
+  public void rebuildIndexes() {
+    articles.rebuildIndexes();
+  }
+
   public ObjectDatabase getDatabase() {
     return database;
   }

@@ -3,7 +3,11 @@ package dev.tidemark.examples.publisher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.IncompleteIndexException;
 import dev.tidemark.objects.IndexReport;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.Ref;
@@ -52,6 +56,22 @@ class PublisherTest {
           assertThat(publisher.checkIndexes(snapshot))
               .isEqualTo(new IndexReport(29, 174, List.of()));
         });
+  }
+
+  /** A byte-level copy lacks the protection flags, as the data of release 0.3 does. */
+  @Test
+  void rebuildMakesOutdatedIndexesUsable() {
+    IntStream.range(0, 30).forEach(this::publishArticle);
+    try (EmbeddedServer otherServer = EmbeddedServer.start();
+        TidemarkClient otherClient = otherServer.createClientBuilder().connect()) {
+      copyObjects(otherClient);
+      Publisher site = Publisher.open(otherClient);
+      assertThatThrownBy(() -> renderPage(site, "a4")).isInstanceOf(IncompleteIndexException.class);
+      site.rebuildIndexes();
+      assertThat(renderPage(site, "a4")).isEqualTo(renderPage(publisher, "a4"));
+      IndexReport report = site.getDatabase().read(site::checkIndexes);
+      assertThat(report).isEqualTo(new IndexReport(30, 180, List.of()));
+    }
   }
 
   @Test
@@ -117,6 +137,22 @@ class PublisherTest {
             "The tide, the w" + number % 7 + ".",
             0);
     database.run(tx -> publisher.publish(tx, article));
+  }
+
+  private void copyObjects(TidemarkClient target) {
+    try (ReadTransaction source = client.beginRead();
+        Transaction copy = target.begin()) {
+      long[] oids = client.listOids(source.getSnapshotTid(), 0, client.claimOids(0)).toArray();
+      target.claimOids(oids[oids.length - 1]);
+      for (ObjectVersion version : source.loadVersions(oids)) {
+        copy.create(version.oid(), version.data(), version.referencedOids());
+      }
+      copy.commit();
+    }
+  }
+
+  private static Publisher.Page renderPage(Publisher site, String slug) {
+    return site.getDatabase().read(snapshot -> site.render(snapshot, slug));
   }
 
   private static List<String> listSlugs(List<Article> articles) {
