@@ -83,6 +83,21 @@ A standalone server that was told of 8 CPUs, so that it polls, and transactions 
 | 5,000 beside four | **4,466** / 12,467 | 132 / 4,883 |
 | 5,000 commits beside four | **6,302** / 28,914 | 2,335 / 26,974 |
 
+The old server is slow there only while the rest of its host is idle enough. In a repetition on a fuller host it did not poll, and had a p50 of 316 µs.
+
+On 32 cores, variants took turns with steps of 4 s in one run. All had `CpuContention`. Each cell has the render p99 in ms of three steps with less than a core of steal time:
+
+| Callers | `publishing`, standalone, 8x | Client cores | `vandel`, 1 million objects, 4x | Client cores |
+|---|---|---|---|---|
+| As chosen | 1.6, 4.6, 1.2 | 9.2 to 10.0 | 3.4, 3.2, 10.9 | 10.8 to 10.9 |
+| Three eighths, 200 µs | 1.1, 1.3, 1.4 | 9.6 to 10.0 | 5.3, 3.8, 3.6 | 10.5 to 11.6 |
+| As chosen, and no poller is ever suspended | 1.1, 0.9, 1.1 | 9.3 to 9.5 | 3.3, 3.4, 2.7 | 9.9 to 10.7 |
+| No caller polls | 1.0, 1.3, 1.8 | 8.8 to 9.7 | 4.3, 4.6, 15.9 | 9.8 to 10.0 |
+
+**The earlier gain from more permits was not confirmed**: no variant differs beyond the noise. Never suspending had the best renders in both workloads, so the threshold of one slow
+yield in eight may be too low for a well used host. In an overloaded run, the chosen callers used about 3 cores more than the other limits or no polling did. At 1x of `vandel`,
+one step each, the render p99 was 2.9 ms with either limit, 3.9 without polling callers, and 4.5 without any polling, which saved the servers 1.6 cores.
+
 ## Vote checks
 
 In release 0.3, `RequiredNodes` took 19% of a `publishing` server, and 37% with a heap of 1 GiB, where the word index's leaves were not cached.
