@@ -48,6 +48,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [The sorted map](sorted-map.md)
 - [Map operations](map-operations.md)
+- [Sorted runs for multi-valued indexes](sorted-runs.md)
 - [Reading maps in one round trip](map-queries.md)
 - [Joins: one round trip for a page](joins.md)
 - [The CPU time of typed reads and edits](publishing-cpu.md)
