@@ -4,6 +4,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.admin.RangeVerifier;
@@ -12,14 +13,17 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.commit.collection.RetiredSet;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.LongPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -55,9 +59,11 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       long tid = pin.getSnapshotTid();
       long nextOid = cluster.locate(null, tid).nextOid();
+      LongPredicate isRetired = loadRetiredOids(pin);
       Progress progress = new Progress("Verifying", nextOid);
       for (long oid = 0; oid < nextOid; ) {
-        long endOid = verifyPrefix(servers, new RangeVerifier.Request(tid, oid, nextOid));
+        long endOid =
+            verifyPrefix(servers, new RangeVerifier.Request(tid, oid, nextOid), isRetired);
         progress.advance(endOid - oid);
         oid = endOid;
       }
@@ -72,8 +78,19 @@ public final class VerifyCommand implements Callable<Integer> {
     return (problemCount == 0 ? ExitCode.SUCCESS : ExitCode.CORRUPTION).getCode();
   }
 
+  /** A sweep deletes retired objects in any order (G3), so their references may dangle. */
+  private static LongPredicate loadRetiredOids(ReadTransaction snapshot) {
+    if (!snapshot.exists(GarbageOptions.FIRST_RETIRED_SET_OID)) {
+      return _ -> false;
+    }
+    return RetiredSet.decodeObjects(
+            oid -> snapshot.exists(oid) ? ByteBuffer.wrap(snapshot.load(oid)) : null)
+        ::containsOid;
+  }
+
   /** Verifies the part of the range that every server has answered, and returns its end. */
-  private long verifyPrefix(Map<Integer, ControlClient> servers, RangeVerifier.Request request) {
+  private long verifyPrefix(
+      Map<Integer, ControlClient> servers, RangeVerifier.Request request, LongPredicate isRetired) {
     List<Integer> memberIds = List.copyOf(servers.keySet());
     List<RangeVerifier.Result> results =
         Parallel.map(
@@ -99,7 +116,7 @@ public final class VerifyCommand implements Callable<Integer> {
     entriesByOid.values().forEach(entries -> compareEntries(entries, results.size()));
     results.stream()
         .flatMap(result -> result.danglingReferences().stream())
-        .filter(reference -> reference.oid() < endOid)
+        .filter(reference -> reference.oid() < endOid && !isRetired.test(reference.oid()))
         .distinct()
         .forEach(
             reference ->

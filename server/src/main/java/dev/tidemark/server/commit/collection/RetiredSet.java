@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The garbage of one run (G2). It is stored as ordinary objects under reserved OIDs, so the log,
@@ -25,7 +27,7 @@ import java.util.stream.LongStream;
  * next objects:  (pageNumber:8  bits:16384) ...
  * </pre>
  */
-record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
+public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
   private static final byte VERSION = 1;
   private static final int PAGES_PER_OBJECT = 16;
 
@@ -50,15 +52,24 @@ record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
 
   /** Reads the set that exists at {@code tid}, which is the last one. */
   static RetiredSet readFrom(StoreReader store, long tid) {
-    ByteBuffer header = loadData(store, FIRST_RETIRED_SET_OID, tid);
+    return decodeObjects(oid -> store.getCurrentTid(oid) > 0 ? loadData(store, oid, tid) : null);
+  }
+
+  /** Decodes an existing set. {@code dataByOid} returns null for an absent object. */
+  public static RetiredSet decodeObjects(LongFunction<@Nullable ByteBuffer> dataByOid) {
+    ByteBuffer header = Objects.requireNonNull(dataByOid.apply(FIRST_RETIRED_SET_OID));
     byte version = header.get();
     if (version != VERSION) {
       throw new IllegalStateException(
           "The retired set has version %s; this server reads %s".formatted(version, VERSION));
     }
     OidBitmap oids = new OidBitmap();
-    for (long oid : streamStoredOids(store).skip(1).toArray()) {
-      for (ByteBuffer data = loadData(store, oid, tid); data.hasRemaining(); ) {
+    for (long oid = FIRST_RETIRED_SET_OID + 1; oid < END_RETIRED_SET_OID; oid++) {
+      ByteBuffer data = dataByOid.apply(oid);
+      if (data == null) {
+        break;
+      }
+      while (data.hasRemaining()) {
         oids.readPage(data);
       }
     }
@@ -73,6 +84,10 @@ record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
             header.getLong(),
             0),
         oids);
+  }
+
+  public boolean containsOid(long oid) {
+    return oids.containsOid(oid);
   }
 
   /** Returns the OIDs of the objects that hold the current set. */
