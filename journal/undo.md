@@ -28,6 +28,17 @@ So `MemberRestorer` computes entries from the current and the restored bytes wit
 [commit record](commit-record.md), no lookups at old snapshots (2.2 million for the second batch below), and maintains an index that was added after the batch. All unique keys are
 released before any is taken, because members may have exchanged them. The costs: the byte-level `undoCommits` refuses members, and the commits of an index build cannot be undone.
 
+## A batch at the start of the change log
+
+No server can tell whether the expired part of the log had commits with a label. On a server with 20 s of history and other writers, `undo --label` selected the last 3
+of 7 commits and reported success, in one of six attempts. In the others a selected commit was below the horizon, since the log expires in files of 16 MiB.
+
+| Option | Result |
+|---|---|
+| Print the time of the first commit | It did, and the rest of the batch stayed unnoticed |
+| Always require `--since` once the log has expired | Exact, but that is every database older than a day |
+| **Require it unless the log shows a time without a selected commit before the first** | That time is an hour, or the batch's duration if longer. It misses only a batch that paused for longer |
+
 ## Results
 
 On three servers and 4 busy cores, `tidemark undo --label` took 2.8 to 4.8 s for 10,000 commits that each added five words, and 8.1 to 9.8 s to restore 10,000 erased

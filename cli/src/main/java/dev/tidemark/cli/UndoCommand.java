@@ -15,11 +15,14 @@ import dev.tidemark.operations.inspect.CommitFilterOptions;
 import dev.tidemark.protocol.BlobManifest;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.MapLabels;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +44,14 @@ import picocli.CommandLine.Option;
 final class UndoCommand implements Callable<Integer> {
   /** These commits change no value that a root reaches. */
   private static final Set<String> HOUSEKEEPING_LABELS =
-      Set.of(BlobManifest.LABEL, GarbageOptions.LABEL, GarbageOptions.REFERENCES_LABEL);
+      Set.of(
+          BlobManifest.LABEL,
+          GarbageOptions.LABEL,
+          GarbageOptions.REFERENCES_LABEL,
+          MapLabels.HANDOVER);
+
+  /** The shortest time without a selected commit that shows the start of a batch. */
+  private static final Duration MIN_TIME_BEFORE_BATCH = Duration.ofHours(1);
 
   /** {@code tid} is null after a dry run. */
   record Result(@Nullable Long tid, String firstTime, String lastTime, UndoSummary summary) {}
@@ -116,24 +126,49 @@ final class UndoCommand implements Callable<Integer> {
         since == null
             ? history.listLatestCommits(maxTid, filter)
             : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
-    return commits
-        .filter(commit -> !HOUSEKEEPING_LABELS.contains(commit.details().label()))
-        .mapToLong(CommitSummary::getTid);
+    long[] tids =
+        commits
+            .filter(commit -> !HOUSEKEEPING_LABELS.contains(commit.details().label()))
+            .mapToLong(CommitSummary::getTid)
+            .sorted()
+            .toArray();
+    if (since == null && tids.length > 0) {
+      checkBatchStartIsRetained(client, tids[0], tids[tids.length - 1]);
+    }
+    return LongStream.of(tids);
+  }
+
+  /** Refuses a selection that may be only the end of a batch (journal/undo.md). */
+  private static void checkBatchStartIsRetained(
+      TidemarkClient client, long firstTid, long lastTid) {
+    Instant firstTime = findTime(client, firstTid);
+    Duration duration = Duration.between(firstTime, findTime(client, lastTid));
+    Duration margin =
+        duration.compareTo(MIN_TIME_BEFORE_BATCH) > 0 ? duration : MIN_TIME_BEFORE_BATCH;
+    try {
+      var _ = client.getHistory().findTidAt(firstTime.minus(margin));
+    } catch (SnapshotTooOldException e) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The first selected commit, at %s, is less than %s minutes after the start of the change log, which may lack earlier ones of its batch. Give the start of the commits to undo with --since"
+              .formatted(firstTime, margin.toMinutes()),
+          e);
+    }
   }
 
   private Result undoCommits(TidemarkClient client, ObjectTransaction transaction, long[] tids) {
     transaction.unwrap().setLabel("undo").setPriority(Priority.BATCH);
     UndoSummary summary = transaction.undoCommits(tids);
-    String firstTime = findTime(client, tids[0]);
-    String lastTime = findTime(client, tids[tids.length - 1]);
+    String firstTime = findTime(client, tids[0]).toString();
+    String lastTime = findTime(client, tids[tids.length - 1]).toString();
     if (dryRun) {
       transaction.unwrap().abort();
     }
     return new Result(dryRun ? null : transaction.commit(), firstTime, lastTime, summary);
   }
 
-  private static String findTime(TidemarkClient client, long tid) {
-    return client.findCommit(tid).map(CommitDetails::time).orElse(Tids.toInstant(tid)).toString();
+  private static Instant findTime(TidemarkClient client, long tid) {
+    return client.findCommit(tid).map(CommitDetails::time).orElse(Tids.toInstant(tid));
   }
 
   private static String formatResult(Result result) {

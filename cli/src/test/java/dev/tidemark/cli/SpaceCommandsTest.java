@@ -4,17 +4,21 @@ import static dev.tidemark.cli.fixtures.IndexedFixtureContents.BY_NUMBER;
 import static dev.tidemark.cli.fixtures.IndexedFixtureContents.BY_WORD;
 import static dev.tidemark.cli.fixtures.IndexedFixtureContents.createPost;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.cli.fixtures.IndexedFixtureContents.Post;
 import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.IndexedCollection;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.PersistentBlob;
 import dev.tidemark.objects.Ref;
 import dev.tidemark.protocol.GarbageOptions;
+import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
@@ -27,7 +31,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +47,9 @@ class SpaceCommandsTest {
 
   /** A video, its blob and that blob's chunks. */
   private static final int GARBAGE_COUNT = 2 + CHUNK_COUNT;
+
+  /** More than one commit of a sweep deletes. */
+  private static final int SWEPT_OBJECT_COUNT = 5_000;
 
   record Video(PersistentBlob content) {}
 
@@ -147,6 +156,69 @@ class SpaceCommandsTest {
   }
 
   @Test
+  void undoByTimeSkipsTheHandoverOfImportedMaps() {
+    Path export = directory.resolve("export");
+    runOn(server, "export", "--output", export);
+    try (EmbeddedServer copy = EmbeddedServer.start()) {
+      runOn(copy, "import", "--input", export);
+      try (TidemarkClient writer = copy.createClientBuilder().connect()) {
+        ObjectDatabase database = ObjectDatabase.open(writer, Post.class);
+        IndexedCollection<Post> posts =
+            database.openCollection("posts", Post.class, BY_NUMBER, BY_WORD);
+        Instant startTime = writer.findCommit(writer.getLastTid()).orElseThrow().time();
+        database.execute(tx -> posts.insert(tx, createPost(POST_COUNT, 0)));
+
+        assertThat(runOn(copy, "undo", "--since", startTime)).contains("Undid 1 commits");
+      }
+      checkDatabase(copy);
+    }
+  }
+
+  @Test
+  void undoNeedsAStartTimeForABatchThatMayPrecedeTheChangeLog() {
+    client.run(tx -> tx.setLabel("batch").create(new byte[1]));
+    recoverServer();
+    client.run(tx -> tx.create(new byte[1]));
+    Instant startTime = client.findCommit(client.getLastTid()).orElseThrow().time();
+    client.run(tx -> tx.setLabel("batch").create(new byte[1]));
+
+    CommandResult refusal =
+        CommandResult.runCommand("undo", "--label=batch", "--servers", server.getAddress());
+
+    assertThat(refusal.exitCode()).isEqualTo(ExitCode.USAGE.getCode());
+    assertThat(refusal.errors()).contains("--since");
+    assertThat(runOn(server, "undo", "--label=batch", "--since", startTime))
+        .contains("Undid 1 commits");
+  }
+
+  @Test
+  void duringASweepVerifyIgnoresOnlyRetiredObjectsAndExportIsRefused() {
+    long firstOid = client.allocateOids(SWEPT_OBJECT_COUNT);
+    long endOid = firstOid + SWEPT_OBJECT_COUNT;
+    client.run(
+        (Transaction tx) ->
+            LongStream.range(firstOid, endOid)
+                .forEach(oid -> tx.create(oid, new byte[0], References.of(firstOid))));
+    CompletableFuture<?> collection;
+    try (Transaction blocker = client.begin()) {
+      collection = startBlockedSweep(blocker, endOid - 1);
+      await().until(() -> !client.<Boolean>read(tx -> tx.exists(firstOid)));
+
+      assertThat(runOn(server, "verify")).contains(" 0 problems");
+      long oid = client.run(tx -> createDanglingReference(tx, client.allocateOids(1)));
+      assertThat(CommandResult.runCommand("verify", "--servers", server.getAddress()).output())
+          .contains("Object " + oid + " refers to", " 1 problems");
+      Path export = directory.resolve("export");
+      assertThat(
+              CommandResult.runCommand(
+                      "export", "--output", export, "--servers", server.getAddress())
+                  .errors())
+          .contains("A garbage collection is deleting objects");
+    }
+    collection.join();
+  }
+
+  @Test
   void importedBlobsAreReadAndCollected() {
     Path export = directory.resolve("export");
     runOn(server, "export", "--output", export);
@@ -161,13 +233,47 @@ class SpaceCommandsTest {
   @Test
   void recoveryDoesNotCountTheRetiredSetAsIssuedOids() {
     runOn(server, "gc", "--keep=0s");
+    recoverServer();
+
+    assertThat(client.claimOids(0)).isLessThan(Limits.MAX_CLAIMED_OID);
+  }
+
+  private void recoverServer() {
     stopServer();
     Path cluster = directory.resolve("cluster");
     run("member", "recover", "--accept-data-loss", "--config", cluster.resolve("server-0"));
 
     server = EmbeddedServer.start(cluster, Map.of());
     client = server.createClientBuilder().connect();
-    assertThat(client.claimOids(0)).isLessThan(Limits.MAX_CLAIMED_OID);
+  }
+
+  /** Starts a collection whose sweep waits at {@code garbageOid} until {@code blocker} ends. */
+  private CompletableFuture<?> startBlockedSweep(Transaction blocker, long garbageOid) {
+    CompletableFuture<Void> retiring = new CompletableFuture<>();
+    // The retirement waits for this vote, but not for a later one.
+    try (Transaction earlier = client.begin()) {
+      earlier.create(new byte[0], References.of());
+      earlier.vote();
+      CompletableFuture<?> collection =
+          CompletableFuture.supplyAsync(
+              () ->
+                  client.collectGarbage(
+                      GarbageOptions.DEFAULT.withSnapshotTid(Long.MAX_VALUE),
+                      report -> {
+                        if (report.phase() == GarbageReport.Phase.RETIRING) {
+                          retiring.complete(null);
+                        }
+                      }),
+              Thread::startVirtualThread);
+      CompletableFuture.anyOf(retiring, collection).join();
+      blocker.checkCurrent(garbageOid).create(new byte[0], References.of());
+      blocker.vote();
+      return collection;
+    }
+  }
+
+  private static long createDanglingReference(Transaction transaction, long targetOid) {
+    return transaction.allowDanglingReferences().create(new byte[0], References.of(targetOid));
   }
 
   private Ref<Video> storeVideo(ObjectDatabase database) throws IOException {

@@ -11,6 +11,7 @@ import dev.tidemark.objects.KeyEvaluator.AbsentFieldException;
 import dev.tidemark.objects.StoredCollection.MapDescriptor;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.MapLabels;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
@@ -195,6 +196,7 @@ final class IndexBatches {
     transaction
         .unwrap()
         .checkCurrent(collectionOid)
+        .setLabel(MapLabels.INDEX_BATCH)
         .setPriority(Priority.BATCH)
         .setCacheAdmission(false);
     return collection;

@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class UndoTest {
   @RegisterExtension static final TestDatabase DATABASE = new TestDatabase();
@@ -302,6 +304,39 @@ final class UndoTest {
   }
 
   @Test
+  void undoesTheInsertionAndDeletionOfOneMemberTogether() {
+    IndexedCollection<Post> posts = database.openCollection("transient", Post.class, BY_SLUG);
+    Ref<Note> edited = createNote("old");
+    Ref<Post> post = database.run(tx -> posts.insert(tx, new Post("a", Set.of(), 1)));
+    long insertionTid = database.getClient().getLastTid();
+    long deletionTid = commit(tx -> tx.delete(post).set(edited, new Note("new")));
+
+    database.undoCommits(insertionTid, deletionTid);
+
+    assertThat(findText(database, edited)).hasValue("old");
+    assertThat(database.read(posts::checkIndexes)).isEqualTo(new IndexReport(0, 0, List.of()));
+  }
+
+  /** The larger count takes the parallel rounds of a build. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_000})
+  void undoesInsertionsAfterAnIndexBuild(int postCount) {
+    IndexedCollection<Post> posts =
+        database.openCollection("inserted" + postCount, Post.class, BY_SLUG);
+    long insertionTid =
+        commit(
+            tx ->
+                IntStream.range(0, postCount)
+                    .forEach(index -> posts.insert(tx, new Post("s" + index, Set.of("t"), 1))));
+    posts.buildIndex(BY_RANK);
+    posts.buildIndex(BY_TAG);
+
+    database.undoCommits(insertionTid);
+
+    assertThat(database.read(posts::checkIndexes)).isEqualTo(new IndexReport(0, 0, List.of()));
+  }
+
+  @Test
   void refusesEveryCommitOfAnIndexBuild() {
     IndexedCollection<Post> posts = database.openCollection("built", Post.class, BY_SLUG);
     long startTid = commit(tx -> posts.insert(tx, new Post("a", Set.of(), 1)));
@@ -334,7 +369,10 @@ final class UndoTest {
     long undoTid = database.undoCommits(deletionTid);
     assertThat(database.<InputStream>read(blob::openStream)).hasBinaryContent(content);
 
-    database.undoCommits(creationTid, deletionTid, undoTid);
+    long secondUndoTid = database.undoCommits(deletionTid, undoTid);
+    assertThat(database.<InputStream>read(blob::openStream)).hasBinaryContent(content);
+
+    database.undoCommits(creationTid, deletionTid, undoTid, secondUndoTid);
     assertThatThrownBy(() -> database.<InputStream>read(blob::openStream))
         .isInstanceOf(ObjectNotFoundException.class);
   }

@@ -109,8 +109,7 @@ final class UndoWriter {
     if (!plan.addObject(oid, current.startTid(), current.exists() && !target.exists())) {
       return;
     }
-    // The commit of a blob deletes its upload, which must not come back (B2).
-    if (!current.exists() && (!target.exists() || target.kind() == ObjectKind.BLOB_UPLOAD)) {
+    if (isAlreadyRestored(current, target)) {
       transaction.checkCurrent(oid);
       return;
     }
@@ -139,6 +138,13 @@ final class UndoWriter {
     deletedCount += data == null ? 1 : 0;
     restoredCount += current.exists() ? 0 : 1;
     revertedCount += data != null && current.exists() ? 1 : 0;
+  }
+
+  /** A blob never changes, and the upload that its commit deleted must not come back (B2). */
+  private static boolean isAlreadyRestored(ObjectVersion current, ObjectVersion target) {
+    return current.exists()
+        ? current.kind() == ObjectKind.BLOB && target.kind() == ObjectKind.BLOB
+        : !target.exists() || target.kind() == ObjectKind.BLOB_UPLOAD;
   }
 
   private static void checkRestorable(ObjectVersion version) {

@@ -4,6 +4,7 @@ import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
+import dev.tidemark.protocol.MapLabels;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -67,7 +68,9 @@ public final class UndoPlan {
     }
     for (WrittenMap write : writeSet.maps()) {
       if (write.scope() == WrittenMap.Scope.INDEX) {
-        indexRootOids.add(write.rootOid());
+        if (writeSet.objectOids().length == 0) {
+          indexRootOids.add(write.rootOid());
+        }
         continue;
       }
       MapUndo map =
@@ -90,7 +93,7 @@ public final class UndoPlan {
     return streamWithMaps(firstTidsByOid.keySet()).sorted().distinct().toArray();
   }
 
-  /** Returns the roots of the written indexes, whose entries follow from their members. */
+  /** Returns the roots of the indexes that a commit wrote without any object, as builds do. */
   public long[] listIndexRootOids() {
     return indexRootOids.toLongArray();
   }
@@ -130,6 +133,10 @@ public final class UndoPlan {
       if (Objects.requireNonNull(mapsByRootOid.get(write.rootOid())).addOtherWrite(tid, write)) {
         addConflict(write.rootOid(), tid);
       }
+    }
+    // The undo itself removes the entries of the members that it deletes or changes.
+    if (commit.record().getLabel().equals(MapLabels.INDEX_BATCH)) {
+      return;
     }
     for (long oid : commit.record().getAddedReferences()) {
       if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)

@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.MapLabels;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
@@ -28,8 +29,6 @@ import java.util.function.Consumer;
  * votes wait without locks. The commit scheduler owns it.
  */
 final class MapHandovers {
-  private static final String LABEL = "map handover";
-
   private final CommitContext context;
   private final StoreReader store;
   private final ConflictIndex conflictIndex;
@@ -127,7 +126,7 @@ final class MapHandovers {
             false,
             writes.stream().mapToLong(Write::oid).toArray(),
             "",
-            LABEL,
+            MapLabels.HANDOVER,
             new byte[0],
             0,
             false,
