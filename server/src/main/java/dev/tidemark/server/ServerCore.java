@@ -34,6 +34,7 @@ import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.HashMap;
@@ -61,6 +62,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ServerCore {
+  /** Covers the flush and the merges that one tick of a run map installs. */
+  private static final long MIN_MERGED_HEAP_BYTES = 20 << 20;
+
   private final ServerEnvironment environment;
   private final FormatGate formatGate;
   private final GuardedScheduler scheduler;
@@ -102,7 +106,14 @@ public final class ServerCore {
     this.environment = environment;
     this.formatGate = formatGate;
     scheduler = new GuardedScheduler(environment.commitScheduler(), environment.failureHandler());
-    MapEvaluator evaluator = new MapEvaluator(environment.store());
+    MapEvaluator evaluator =
+        new MapEvaluator(
+            environment.store(),
+            new EnvelopeBuffer.Overflow(
+                environment.spoolDirectory().disk(),
+                environment.spoolDirectory().path(),
+                Math.max(
+                    MIN_MERGED_HEAP_BYTES, HeapShare.RUN_CACHE.getBytes(settings.heapBytes()))));
     stateMachine =
         new StateMachine(
             checkpoint,

@@ -86,6 +86,18 @@ public interface Disk {
     return findStatus(path) != null;
   }
 
+  /** Returns a new file that has the name {@code path} only for a moment. */
+  default DiskFile createUnlinkedFile(Path path) throws IOException {
+    DiskFile file = openFile(path, OpenFlag.WRITE, OpenFlag.CREATE);
+    try {
+      deleteFile(path);
+      return file;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
   default byte[] readFile(Path path) throws IOException {
     try (DiskFile file = openFile(path)) {
       ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));

@@ -18,4 +18,7 @@ public interface CommitEvaluator {
 
   /** {@code oidAllocator} issues the OIDs of the objects that the evaluation itself creates. */
   ChangeSet evaluateCommit(PreparedCommit prepared, long previousTid, LongSupplier oidAllocator);
+
+  /** Frees what the last result holds. It is unreadable afterwards. */
+  default void releaseResult() {}
 }

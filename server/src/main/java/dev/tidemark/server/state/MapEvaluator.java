@@ -7,6 +7,7 @@ import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.storage.run.RunEvaluator;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
@@ -57,12 +58,24 @@ public final class MapEvaluator implements CommitEvaluator {
   private final TreeUpdater updater;
   private final RunEvaluator runs;
   private final LeafHints leafHints = new LeafHints();
+  private final EnvelopeBuffer.Overflow overflow;
+  private EnvelopeBuffer runEnvelopes;
 
   public MapEvaluator(NodeCachingStore store) {
-    this(store, TreeUpdate::completeWrite, new RunEvaluator(store.getRuns(), false));
+    this(store, EnvelopeBuffer.Overflow.NONE);
   }
 
-  MapEvaluator(NodeCachingStore store, TreeUpdater updater, RunEvaluator runs) {
+  public MapEvaluator(NodeCachingStore store, EnvelopeBuffer.Overflow overflow) {
+    this(store, TreeUpdate::completeWrite, new RunEvaluator(store.getRuns(), false), overflow);
+  }
+
+  MapEvaluator(
+      NodeCachingStore store,
+      TreeUpdater updater,
+      RunEvaluator runs,
+      EnvelopeBuffer.Overflow overflow) {
+    this.overflow = overflow;
+    runEnvelopes = new EnvelopeBuffer(overflow);
     this.runs = runs;
     this.updater = updater;
     this.store = store;
@@ -94,6 +107,12 @@ public final class MapEvaluator implements CommitEvaluator {
           "Commit %s needs a damaged node of a map. If no server can apply it, use 'tidemark member recover': %s"
               .formatted(commit.tid(), damage.getMessage()));
     }
+  }
+
+  @Override
+  public void releaseResult() {
+    runEnvelopes.close();
+    runEnvelopes = new EnvelopeBuffer(overflow);
   }
 
   private LeafChanges updateLeaves(CommitEvaluation evaluation, DecodedMap map) {
@@ -156,13 +175,14 @@ public final class MapEvaluator implements CommitEvaluator {
             map.write(),
             evaluation.tid,
             evaluation.previousTid,
-            evaluation.oidAllocator)
+            evaluation.oidAllocator,
+            runEnvelopes)
         .visitObjects(
             (oid, envelope, created) -> {
-              versions.addWrite(WholeVersion.fromEnvelope(oid, envelope));
+              versions.addRunVersion(oid, envelope);
               changedOids.addNode(oid, created);
               store.recordWrittenNodes(
-                  copyCount, envelope == null ? 0 : (long) copyCount * envelope.length);
+                  copyCount, envelope == null ? 0 : (long) copyCount * envelope.getSizeBytes());
             });
   }
 }

@@ -1,12 +1,14 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Mutation.WholeVersion;
+import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole versions of one commit. Each node is encoded when the store reads it, so the envelopes
@@ -31,6 +33,18 @@ final class PendingVersions extends AbstractList<WholeVersion> {
     }
   }
 
+  private record RunVersion(long oid, BufferedEnvelope envelope) implements PendingVersion {
+    @Override
+    public long getOid() {
+      return oid;
+    }
+
+    @Override
+    public WholeVersion createWrite() {
+      return WholeVersion.fromEnvelope(oid, envelope.readBytes());
+    }
+  }
+
   private final List<PendingVersion> versions;
   private final IntConsumer nodeBytesListener;
 
@@ -42,6 +56,14 @@ final class PendingVersions extends AbstractList<WholeVersion> {
 
   void addWrite(WholeVersion write) {
     versions.add(new EncodedVersion(write));
+  }
+
+  /** Adds a version of an object of a run map; a null {@code envelope} deletes it. */
+  void addRunVersion(long oid, @Nullable BufferedEnvelope envelope) {
+    versions.add(
+        envelope == null
+            ? new EncodedVersion(WholeVersion.fromEnvelope(oid, null))
+            : new RunVersion(oid, envelope));
   }
 
   void addVersion(PendingVersion version) {

@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.storage.run.RunEvaluator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -31,7 +32,8 @@ public final class SalvagingEvaluator implements CommitEvaluator {
         new MapEvaluator(
             nodes,
             SalvagingNodeStore.UPDATER,
-            new RunEvaluator(nodes.getRuns(), /* skipsDamage= */ true));
+            new RunEvaluator(nodes.getRuns(), /* skipsDamage= */ true),
+            EnvelopeBuffer.Overflow.NONE);
     evaluator.startAt(storedTid);
   }
 

@@ -230,13 +230,18 @@ public final class StateMachine {
 
   private void applyCommit(ReplicatedState next, Command.Commit commit) {
     long tid = commit.tid();
-    ChangeSet changes =
-        evaluator.evaluateCommit(
-            PreparedCommit.prepareCommit(commit), next.lastTid, () -> next.nextOid++);
-    if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
-      store.apply(changes);
-    } else {
-      store.replayStoredCommit(changes);
+    ChangeSet changes;
+    try {
+      changes =
+          evaluator.evaluateCommit(
+              PreparedCommit.prepareCommit(commit), next.lastTid, () -> next.nextOid++);
+      if (isMissing(tid, store.getLastTid(), next.lastCommitTid)) {
+        store.apply(changes);
+      } else {
+        store.replayStoredCommit(changes);
+      }
+    } finally {
+      evaluator.releaseResult();
     }
     next.lastCommitTid = tid;
     appendChange(next, tid, commit.commitId(), changes.encodeInvalidation(), changes.record());

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.run;
 
+import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,17 +15,19 @@ public final class RunChanges {
   /** Gets each changed object. */
   public interface Visitor {
     /** {@code envelope} is null for a delete. */
-    void visitObject(long oid, byte @Nullable [] envelope, boolean created);
+    void visitObject(long oid, @Nullable BufferedEnvelope envelope, boolean created);
   }
 
   /** The merges that the commit starts read it from other threads. */
-  final Map<Long, byte[]> envelopes = new ConcurrentHashMap<>(2);
+  final Map<Long, BufferedEnvelope> envelopes = new ConcurrentHashMap<>(2);
 
+  private final EnvelopeBuffer buffer;
   private final LongSupplier oidAllocator;
   private final LongArrayList freeOids = new LongArrayList(0);
   private long firstCreatedOid = Long.MAX_VALUE;
 
-  RunChanges(LongSupplier oidAllocator) {
+  RunChanges(EnvelopeBuffer buffer, LongSupplier oidAllocator) {
+    this.buffer = buffer;
     this.oidAllocator = oidAllocator;
   }
 
@@ -35,7 +38,7 @@ public final class RunChanges {
   }
 
   void writeObject(long oid, byte[] envelope) {
-    envelopes.put(oid, envelope);
+    envelopes.put(oid, buffer.addEnvelope(envelope));
   }
 
   long createObject(byte[] envelope) {

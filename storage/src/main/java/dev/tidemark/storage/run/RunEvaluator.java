@@ -46,10 +46,18 @@ public final class RunEvaluator {
 
   /**
    * Evaluates a write of the commit {@code tid}. It reads the store only at {@code previousTid}.
+   *
+   * @param buffer is shared by the commit's maps, and holds the result's envelopes
    */
   public RunChanges applyWrite(
-      long rootOid, MapWrite write, long tid, long previousTid, LongSupplier oidAllocator) {
-    RunChanges changes = new RunChanges(oidAllocator);
+      long rootOid,
+      MapWrite write,
+      long tid,
+      long previousTid,
+      LongSupplier oidAllocator,
+      EnvelopeBuffer buffer) {
+    buffer.addReservedHeap(write.operations().data().length);
+    RunChanges changes = new RunChanges(buffer, oidAllocator);
     RunMapUpdate update = new RunMapUpdate(runs, rootOid, tid, previousTid, changes, skipsDamage);
     RunMapState state = statesByRoot.getAndMoveToLast(rootOid);
     long previousTick = state == null ? -1 : state.root.tick();

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -30,7 +31,7 @@ final class RunReader {
   private final Mode mode;
 
   /** The envelopes that a commit after {@link #tid} has written so far. They take precedence. */
-  private final Map<Long, byte[]> pendingEnvelopes;
+  private final Map<Long, BufferedEnvelope> pendingEnvelopes;
 
   private final Runnable readListener;
   private final Long2ObjectMap<Version> prefetchedVersions = new Long2ObjectOpenHashMap<>(0);
@@ -41,7 +42,7 @@ final class RunReader {
       long rootOid,
       long tid,
       Mode mode,
-      Map<Long, byte[]> pendingEnvelopes,
+      Map<Long, BufferedEnvelope> pendingEnvelopes,
       Runnable readListener) {
     this.runs = runs;
     this.rootOid = rootOid;
@@ -176,9 +177,9 @@ final class RunReader {
   }
 
   private <T> T readObject(long oid, PayloadType type, Class<T> decodedType, boolean addsToCache) {
-    byte[] pending = pendingEnvelopes.isEmpty() ? null : pendingEnvelopes.get(oid);
+    BufferedEnvelope pending = pendingEnvelopes.isEmpty() ? null : pendingEnvelopes.get(oid);
     if (pending != null) {
-      return decodedType.cast(type.decodeEnvelope(oid, pending));
+      return decodedType.cast(type.decodeEnvelope(oid, pending.readBytes()));
     }
     Object cached = runs.cache.findObject(oid, tid);
     if (decodedType.isInstance(cached)) {

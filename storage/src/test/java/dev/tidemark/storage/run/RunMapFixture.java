@@ -52,6 +52,11 @@ final class RunMapFixture {
   long nextOid = ROOT_OID + 1;
   long writtenBytes;
 
+  /** The most bytes that a commit's envelopes took on the heap, less what its vote reserves. */
+  long maxUnreservedBytes;
+
+  EnvelopeBuffer.Overflow overflow = EnvelopeBuffer.Overflow.NONE;
+
   /** Whether every load needs the disk. */
   volatile boolean isCold;
 
@@ -99,20 +104,32 @@ final class RunMapFixture {
   }
 
   /** Returns the checksum of each written object, and 0 for a deleted one. It may be a replay. */
+  @SuppressWarnings("ReferenceEquality")
   Map<Long, Integer> commit(
       MapWrite.Action action, Collection<KeyOperations.Operation> operations) {
     List<WholeVersion> versions = new ArrayList<>();
     Map<Long, Integer> checksums = new TreeMap<>();
-    evaluator
-        .applyWrite(
-            ROOT_OID, createWrite(action, operations), lastTid + 1, lastTid, () -> nextOid++)
-        .visitObjects(
-            (oid, envelope, _) -> {
-              versions.add(WholeVersion.fromEnvelope(oid, envelope));
-              assertThat(checksums.put(oid, envelope == null ? 0 : Envelope.getChecksum(envelope)))
-                  .isNull();
-              writtenBytes += envelope == null ? 0 : envelope.length;
-            });
+    MapWrite write = createWrite(action, operations);
+    AtomicLong unreservedBytes =
+        new AtomicLong(-EnvelopeBuffer.BYTES_PER_OPERATION_BYTE * write.operations().data().length);
+    try (EnvelopeBuffer buffer = new EnvelopeBuffer(overflow)) {
+      evaluator
+          .applyWrite(ROOT_OID, write, lastTid + 1, lastTid, () -> nextOid++, buffer)
+          .visitObjects(
+              (oid, buffered, _) -> {
+                byte[] envelope = buffered == null ? null : buffered.readBytes();
+                // Only an envelope on the heap is the same array at each read.
+                if (buffered != null && buffered.readBytes() == envelope) {
+                  unreservedBytes.addAndGet(envelope.length);
+                }
+                versions.add(WholeVersion.fromEnvelope(oid, envelope));
+                assertThat(
+                        checksums.put(oid, envelope == null ? 0 : Envelope.getChecksum(envelope)))
+                    .isNull();
+                writtenBytes += envelope == null ? 0 : envelope.length;
+              });
+    }
+    maxUnreservedBytes = Math.max(maxUnreservedBytes, unreservedBytes.get());
     if (++lastTid > objects.getLastTid()) {
       objects.apply(lastTid, versions);
     }

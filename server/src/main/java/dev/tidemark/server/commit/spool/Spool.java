@@ -155,16 +155,8 @@ public final class Spool {
 
   /** Returns a new file that has no name. */
   DiskFile createFile() throws IOException {
-    Path path = directory.path().resolve(FILE_NAME);
     synchronized (creationLock) {
-      DiskFile file = directory.disk().openFile(path, Disk.OpenFlag.WRITE, Disk.OpenFlag.CREATE);
-      try {
-        directory.disk().deleteFile(path);
-        return file;
-      } catch (IOException e) {
-        file.close();
-        throw e;
-      }
+      return directory.disk().createUnlinkedFile(directory.path().resolve(FILE_NAME));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.EntryCodec;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
@@ -78,7 +79,7 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   private static final int RUN_OPERATIONS_PER_WRITE = 16;
 
   /** The merges that one commit installs, in proportion to its operations on a run map. */
-  private static final long RUN_BYTES_PER_OPERATION_BYTE = 3;
+  private static final long RUN_BYTES_PER_OPERATION_BYTE = EnvelopeBuffer.BYTES_PER_OPERATION_BYTE;
 
   private static final int TYPICAL_OPERATION_BYTES = 24;
 
