@@ -104,6 +104,9 @@ The simulation stores a third of its maps as runs with tables of 256 bytes, and 
 a push-down that drops removals, a merge that prefers the older operation, a restart that forgets a table's size, and a reader that sees slots after its snapshot.
 `RunMapModelTest` adds deep trees, old snapshots, and replays on a store that is ahead.
 
+An independent model-written check compared word searches, joins and raw run maps with a model, on one and three servers under kills, partitions, power loss and damage, and
+after restores, imports and `member recover`. It found no wrong answer. Its other tests found bugs [411](bugs/bug-411-merges-exhaust-heap.md) and [412](bugs/bug-412-large-commit-meets-damaged-run.md).
+
 Mistakes found by reading the code again:
 
 - After a start, every waiting vote read the inputs of all pending merges, up to 32 at once. Now the first does.
@@ -114,5 +117,5 @@ Mistakes found by reading the code again:
 ## Not done
 
 - A scan reads a cold run's next block only when it reaches it. Pages of 4,096 entries have about six.
-- A merge's installation is not spread over several commits.
+- A merge's installation is not spread over several commits. Many in one commit [wait in a file](bugs/bug-411-merges-exhaust-heap.md).
 - A standalone server's mirror doubles the bytes of all merges. A replay needs only the inputs of pending merges, but any block may become one.
