@@ -57,6 +57,15 @@ and reads neighbours together. Up to 64 bypass the bitmap, so a linked list does
 
 One thread was enough, so the marker has no locks. Not measured: a cold graph whose OIDs are unrelated to its addresses, and a long cold list, which takes one read for each element.
 
+## On running servers
+
+An independent model-written check replayed typed objects, maps, sets, counters, indexes, blobs and undos on a model without a collector, and compared everything that the roots reach.
+Beside kills and pauses in sweeps, partitions, store copies, power losses, a restore, an import and a recovery, it found no reachable object deleted.
+A blob of 16 GiB kept its chunks through a collection in the middle of its upload, with a client heap of 256 MiB.
+
+A retired set that no server can read is dropped. On a standalone server, that let a commit link an object whose target the sweep had deleted.
+Marking again under the guard would close this, but would stop every commit for the whole marking.
+
 ## The simulation
 
 The oracle computes the garbage from all versions, and demands exactly that set. 500 seeds had 2,691 retirements, 22 of them with an election before the end of the sweep, and no violation.

@@ -128,6 +128,12 @@ class FormatFixturesTest {
           .isGreaterThanOrEqualTo(FixtureContents.BYTE_OBJECT_COUNT);
       migrateTypes(client);
       assertTypedObjects(client, ARTICLE_COUNT, COUNTER_VALUE);
+      if (!archive.getFileName().toString().startsWith(RELEASE_WITHOUT_INDEXES)) {
+        rebuildIndexes(client);
+        client.collectGarbage(GarbageOptions.DEFAULT.withSnapshotTid(Long.MAX_VALUE), _ -> {});
+        assertPosts(client, 2);
+      }
+      runSuccessfully("verify", "--servers", cluster.getServers());
     }
   }
 

@@ -458,6 +458,18 @@ class CommitAdmissionTest {
     assertThat(reply).isInstanceOf(Saved.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void additionConflictsWithAClearAcrossARestart(boolean keepsChangeLog) {
+    createMap(0);
+    Vote earlier = client.createCommit(createWrite(ROOT_OID, 4096, map -> map.add(new byte[0], 1)));
+    client.commit(createWrite(ROOT_OID, 4096, map -> map.reset(MapWrite.Action.CLEAR)));
+
+    server = keepsChangeLog ? server.createRestarted() : server.createRestartedWithoutChangeLog();
+
+    assertThat(server.connect().call(earlier)).isInstanceOf(Message.Conflict.class);
+  }
+
   @Test
   void additionConflictsWithAPutOrAClearAcrossAFailover() {
     createMap(0);

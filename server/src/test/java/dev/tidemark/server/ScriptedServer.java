@@ -182,6 +182,11 @@ final class ScriptedServer {
     return createFromCheckpoint(objects, changeLog);
   }
 
+  /** Like {@link #createRestarted}, after the loss of the change log. */
+  ScriptedServer createRestartedWithoutChangeLog() {
+    return createFromCheckpoint(objects, TestStores.openChangeLog(core.getState().getLastTid()));
+  }
+
   private ScriptedServer createFromCheckpoint(
       ObjectStore initialObjects, ChangeLog initialChangeLog) {
     return new ScriptedServer(
