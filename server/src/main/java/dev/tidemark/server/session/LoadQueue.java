@@ -13,6 +13,7 @@ import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.session.read.VersionParts;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.StoreStoppedException;
 import dev.tidemark.transport.Connection;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -404,6 +405,10 @@ final class LoadQueue {
 
   private Refused reportDamage(String subject, long snapshotTid, RuntimeException failure) {
     LOG.error("Cannot read {} at TID {}", subject, snapshotTid, failure);
+    if (failure instanceof StoreStoppedException) {
+      // A repair could not be stored. This server is about to exit, and the client asks again.
+      return new Refused(ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()));
+    }
     context.counters().damagedRecords.increment();
     return new Refused(ErrorCode.DAMAGED_RECORD, "Cannot read " + subject + ": " + failure);
   }

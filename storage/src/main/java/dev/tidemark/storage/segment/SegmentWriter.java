@@ -1,7 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.Invariant;
-import java.io.IOException;
+import dev.tidemark.storage.StoreStoppedException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -166,7 +166,7 @@ final class SegmentWriter implements AutoCloseable {
   void checkFailure() {
     Throwable cause = failure;
     if (cause != null) {
-      throw new UncheckedIOException(new IOException(cause.getMessage(), cause));
+      throw new StoreStoppedException(String.valueOf(cause.getMessage()), cause);
     }
   }
 

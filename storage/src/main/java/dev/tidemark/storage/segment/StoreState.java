@@ -1,8 +1,8 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.Disk;
+import dev.tidemark.storage.StoreStoppedException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,9 +124,8 @@ final class StoreState implements AutoCloseable {
   void checkFailure() {
     Throwable cause = failure;
     if (cause != null) {
-      throw new UncheckedIOException(
-          new IOException(
-              "The store in " + directory + " has stopped: " + cause.getMessage(), cause));
+      throw new StoreStoppedException(
+          "The store in " + directory + " has stopped: " + cause.getMessage(), cause);
     }
     writers.forEach(SegmentWriter::checkFailure);
   }
