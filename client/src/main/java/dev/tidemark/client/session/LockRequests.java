@@ -62,6 +62,10 @@ public final class LockRequests {
     queued.remove(operation);
   }
 
+  boolean hasQueued() {
+    return !queued.isEmpty();
+  }
+
   List<Operation<?>> listQueued() {
     return List.copyOf(queued);
   }

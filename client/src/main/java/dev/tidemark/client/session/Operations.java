@@ -22,6 +22,11 @@ public final class Operations {
   private final Map<LockRequests.Kind, LockRequests> lockRequestsByKind =
       new EnumMap<>(LockRequests.Kind.class);
 
+  /**
+   * Spares every flush a scan of {@link #lockRequestsByKind}, whose queues are nearly always empty.
+   */
+  private boolean mayHaveQueuedRequests;
+
   Operations(Supplier<@Nullable Link> servingLink) {
     this.servingLink = servingLink;
   }
@@ -46,6 +51,7 @@ public final class Operations {
     }
     LockRequests lockRequests = findLockRequests(operation);
     if (lockRequests != null && !lockRequests.tryStart(operation)) {
+      mayHaveQueuedRequests = true;
       return;
     }
     Link link = servingLink.get();
@@ -64,7 +70,11 @@ public final class Operations {
 
   /** Starts queued lock requests, in arrival order, while there is room. */
   void startQueuedLockRequests() {
-    lockRequestsByKind.values().forEach(this::startQueued);
+    if (mayHaveQueuedRequests) {
+      lockRequestsByKind.values().forEach(this::startQueued);
+      mayHaveQueuedRequests =
+          lockRequestsByKind.values().stream().anyMatch(LockRequests::hasQueued);
+    }
   }
 
   /** After the primary has shed a request, those behind it would wait even longer. */
@@ -92,6 +102,9 @@ public final class Operations {
   }
 
   void expire(long nowNanos) {
+    if (unfinished.isEmpty()) {
+      return;
+    }
     unfinished.stream()
         .filter(operation -> nowNanos - operation.deadlineNanos >= 0)
         .toList()

@@ -77,6 +77,9 @@ public final class PendingFills {
    * count} is at most 64.
    */
   long findPossiblyPending(long[] oids, int count) {
+    if (newestFills.isEmpty()) {
+      return 0;
+    }
     long mask = 0;
     for (int index = 0; index < count; index++) {
       mask |= (filter[getFilterIndex(oids[index])] >>> oids[index] & 1) << index;
