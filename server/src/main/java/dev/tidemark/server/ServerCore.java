@@ -205,6 +205,7 @@ public final class ServerCore {
                 state,
                 scheduler,
                 loadExecutor,
+                environment.cpuLoad(),
                 counters),
             claimedOid::get,
             new AtomicInteger(),

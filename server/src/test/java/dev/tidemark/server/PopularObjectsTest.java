@@ -242,6 +242,44 @@ class PopularObjectsTest {
   }
 
   @Test
+  void busyServerAllowsFewerPreloads() {
+    server.cpuLoad = 0.9;
+    reportReads(2, _ -> repeatOid(HOT_OID, 10));
+    writer.submit(new ReadReport(new long[0], 0, retentionBytes, 256 << 20, false));
+
+    reportReads(6, _ -> sampleOids(1, 2, 10));
+    assertThat(listAnnouncedOids(readers.getFirst())).containsExactly(HOT_OID);
+    server.cpuLoad = 0.1;
+    reportReads(1, _ -> sampleOids(1, 2, 10));
+    assertThat(listAnnouncedOids(readers.getFirst())).contains(2L);
+  }
+
+  @Test
+  void announcementsAreChargedAtOnceAndRefundedIfNothingWasLoaded() {
+    server.cpuLoad = 0.9;
+    reportReads(4, _ -> sampleOids(1, 600, 600));
+    List<Client> newReaders = Stream.generate(server::connect).limit(40).toList();
+    readers.addAll(newReaders);
+    reportReads(2, _ -> sampleOids(1, 600, 300), /* preloading= */ true);
+
+    for (Client reader : newReaders) {
+      reader.submit(new ReadReport(new long[0], 0, retentionBytes, 0, false));
+    }
+    // A burst is 8 MiB, and a full announcement costs 2 MiB.
+    assertThat(newReaders)
+        .filteredOn(reader -> !listAnnouncedOids(reader).isEmpty())
+        .hasSizeBetween(1, 5);
+
+    // No time passes, so only refunds can pay for the others.
+    for (Client reader : newReaders) {
+      for (int count = 0; count < 3; count++) {
+        reader.submit(new ReadReport(new long[0], 0, retentionBytes, 0, false));
+      }
+    }
+    assertThat(newReaders).map(reader -> listAnnouncedOids(reader).size()).doesNotContain(0);
+  }
+
+  @Test
   void clientThatHasPreloadedMoreThanItsSelectionEarnsFurtherPreloadsByReading() {
     reportReads(2, _ -> repeatOid(HOT_OID, 10));
     Client reader = readers.getFirst();
@@ -349,10 +387,14 @@ class PopularObjectsTest {
 
   /** {@code reads} returns the next report's OIDs for the index of a reader. */
   private void reportReads(int seconds, IntFunction<long[]> reads) {
+    reportReads(seconds, reads, /* preloading= */ false);
+  }
+
+  private void reportReads(int seconds, IntFunction<long[]> reads, boolean preloading) {
     for (long count = Duration.ofSeconds(seconds).dividedBy(REPORT_INTERVAL); count > 0; count--) {
       for (int index = 0; index < readers.size(); index++) {
         long[] oids = reads.apply(index);
-        readers.get(index).submit(new ReadReport(oids, oids.length, retentionBytes, 0, false));
+        readers.get(index).submit(new ReadReport(oids, oids.length, retentionBytes, 0, preloading));
       }
       server.scheduler.runFor(REPORT_INTERVAL);
     }

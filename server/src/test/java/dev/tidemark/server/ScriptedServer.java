@@ -68,6 +68,7 @@ final class ScriptedServer {
   final List<ReplicatedState> checkpoints = new ArrayList<>();
   final List<Member> members;
   long freeBytes = 1L << 40;
+  double cpuLoad;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");
   private final ObjectStore objects;
   private final long heapBytes;
@@ -123,6 +124,7 @@ final class ScriptedServer {
             new Log(),
             checkpoints::add,
             () -> new DiskSpace(freeBytes, 1L << 41),
+            () -> cpuLoad,
             new Spool.Directory(new MemoryDisk(0), Path.of("/")),
             null,
             scheduler,

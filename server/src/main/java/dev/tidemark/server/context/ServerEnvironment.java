@@ -12,6 +12,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
  *
  * @param retiredServers the servers that forced recoveries have replaced with this cluster
  * @param checkpointWriter durably and atomically replaces the stored checkpoint
+ * @param cpuLoad the recent busy fraction of the CPUs, or a negative value if unknown; may block
  * @param spoolDirectory is on the disk that {@code diskSpace} describes
  * @param commitScheduler runs the coordinator and forwarding; it belongs to {@code connector}
  * @param loadExecutor runs loads that wait for the disk
@@ -37,6 +39,7 @@ public record ServerEnvironment(
     ReplicatedLog log,
     Consumer<ReplicatedState> checkpointWriter,
     Supplier<DiskSpace> diskSpace,
+    DoubleSupplier cpuLoad,
     Spool.Directory spoolDirectory,
     Connector connector,
     Scheduler commitScheduler,

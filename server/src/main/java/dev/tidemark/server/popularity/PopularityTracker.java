@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -29,9 +30,6 @@ public final class PopularityTracker {
   /** A round takes about 0.1 microseconds for each counted object, and so 1% of a core at most. */
   private static final long ROUND_NANOS_PER_ENTRY = TimeUnit.MICROSECONDS.toNanos(10);
 
-  /** What all clients together may preload, so that a deploy of the fleet is no load spike. */
-  private static final int PRELOAD_BYTES_PER_SECOND = 256 << 20;
-
   /** Counts hardly decay while no client reads, so a fleet that returns finds its ranking. */
   private static final long MAX_DECAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -43,6 +41,8 @@ public final class PopularityTracker {
 
   final PushFeed feed;
   final ServerCounters counters;
+  final PreloadBudget preloadBudget;
+  private final DoubleSupplier cpuLoad;
   private final SuccessorTable successors;
   private final StoreReader store;
   private final ChangeTail tail;
@@ -51,7 +51,6 @@ public final class PopularityTracker {
   private final long maxQueuedBytes;
 
   // Guarded by this.
-  private final TokenBucket preloadRate;
   private List<QueuedReport> queuedReports = new ArrayList<>();
   private long queuedBytes;
   private boolean roundScheduled;
@@ -69,11 +68,13 @@ public final class PopularityTracker {
       Supplier<ReplicatedState> state,
       Scheduler scheduler,
       Executor executor,
+      DoubleSupplier cpuLoad,
       ServerCounters counters) {
     this.store = store;
     this.tail = tail;
     this.scheduler = scheduler;
     this.executor = executor;
+    this.cpuLoad = cpuLoad;
     this.counters = counters;
     successors = new SuccessorTable(heapBytes);
     long shareBytes = HeapShare.POPULARITY.getBytes(heapBytes);
@@ -83,7 +84,7 @@ public final class PopularityTracker {
     rankings = new Rankings(shareBytes / 16 * 13);
     lastRoundNanos = scheduler.getNanos();
     countedTid = tail.getLastTid();
-    preloadRate = new TokenBucket(PRELOAD_BYTES_PER_SECOND, lastRoundNanos);
+    preloadBudget = new PreloadBudget(lastRoundNanos);
   }
 
   public SuccessorTable getSuccessors() {
@@ -95,8 +96,8 @@ public final class PopularityTracker {
     return new Subscription(this, connection);
   }
 
-  /** Queues {@code report} if it fits, and returns whether clients may preload more. */
-  synchronized boolean addReport(Subscription subscription, ReadReport report, long nowNanos) {
+  /** Queues {@code report} if it fits. */
+  synchronized void addReport(Subscription subscription, ReadReport report) {
     long reportBytes = REPORT_OVERHEAD_BYTES + (long) report.oids().length * Long.BYTES;
     if (report.oids().length > 0 && queuedBytes + reportBytes <= maxQueuedBytes) {
       queuedReports.add(new QueuedReport(subscription, report));
@@ -106,8 +107,6 @@ public final class PopularityTracker {
         scheduler.execute(() -> scheduleRound(MIN_ROUND_NANOS));
       }
     }
-    preloadRate.consumeTokens(report.preloadedBytes());
-    return preloadRate.hasTokens(nowNanos);
   }
 
   private void scheduleRound(long delayNanos) {
@@ -120,6 +119,7 @@ public final class PopularityTracker {
       successors.recordReads(queued.report().oids());
     }
     countWrites();
+    preloadBudget.adaptRate(cpuLoad.getAsDouble());
     long nowNanos = scheduler.getNanos();
     List<Selection> selections =
         rankings.completeRound(

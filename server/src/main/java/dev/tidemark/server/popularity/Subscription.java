@@ -42,6 +42,7 @@ public final class Subscription {
   private final TokenBucket pushRate;
   private final Ranking.Cursor[] cursors = new Ranking.Cursor[Ranking.TIER_COUNT];
   private long preloadDebtBytes;
+  private long prepaidBytes;
   private int cursorGroupIndex = NO_GROUP;
   private volatile @Nullable Selection selection;
   private volatile boolean closed;
@@ -54,18 +55,25 @@ public final class Subscription {
 
   /** Queues {@code report} for the next round, and announces the OIDs that the client lacks. */
   public void acceptReport(ReadReport report) {
-    boolean mayPreload = tracker.addReport(this, report, getNanos());
+    tracker.addReport(this, report);
+    // An object that the client already had costs nothing, so the rest of the prepayment returns.
+    int preloadedBytes = Math.max(0, report.preloadedBytes());
+    long settledBytes = report.preloading() ? Math.min(prepaidBytes, preloadedBytes) : prepaidBytes;
+    prepaidBytes -= settledBytes;
+    tracker.preloadBudget.chargeBytes(preloadedBytes - settledBytes);
     long earnedBytes = (long) Math.max(0, report.readCount()) * PRELOAD_BYTES_PER_READ;
-    preloadDebtBytes =
-        Math.max(0, preloadDebtBytes + Math.max(0, report.preloadedBytes()) - earnedBytes);
+    preloadDebtBytes = Math.max(0, preloadDebtBytes + preloadedBytes - earnedBytes);
     Selection current = selection;
     if (current != null
-        && mayPreload
+        && tracker.preloadBudget.hasBytes(getNanos())
         && preloadDebtBytes <= MAX_PRELOAD_DEBT_FACTOR * current.preloadBytes()
         && !report.preloading()
         && hasSpareBandwidth()) {
       long[] oids = takeUnannouncedOids(current);
       if (oids.length > 0) {
+        // Otherwise every client that reports before this one's next report would start too.
+        prepaidBytes = (long) oids.length * ReadReport.PRELOAD_OVERHEAD_BYTES;
+        tracker.preloadBudget.chargeBytes(prepaidBytes);
         connection.send(0, new PopularOids(oids, oids.length == MAX_ANNOUNCED_OIDS));
       }
     }

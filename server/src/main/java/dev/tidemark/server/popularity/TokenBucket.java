@@ -4,7 +4,7 @@ package dev.tidemark.server.popularity;
 final class TokenBucket {
   private static final double BURST_SECONDS = 0.25;
 
-  private final double bytesPerSecond;
+  private double bytesPerSecond;
   private double availableBytes;
   private long lastNanos;
 
@@ -12,6 +12,10 @@ final class TokenBucket {
     this.bytesPerSecond = bytesPerSecond;
     availableBytes = bytesPerSecond * BURST_SECONDS;
     lastNanos = nowNanos;
+  }
+
+  void setRate(double newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
   }
 
   boolean hasTokens(long nowNanos) {
@@ -25,8 +29,10 @@ final class TokenBucket {
     return availableBytes > 0;
   }
 
-  /** The debt is at most ten seconds' worth, whatever {@code byteCount} is. */
+  /** A negative {@code byteCount} returns tokens. The debt is at most ten seconds' worth. */
   void consumeTokens(long byteCount) {
-    availableBytes = Math.max(-10 * bytesPerSecond, availableBytes - Math.max(0, byteCount));
+    availableBytes =
+        Math.clamp(
+            availableBytes - byteCount, -10 * bytesPerSecond, bytesPerSecond * BURST_SECONDS);
   }
 }

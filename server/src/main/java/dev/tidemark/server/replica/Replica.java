@@ -1,5 +1,6 @@
 package dev.tidemark.server.replica;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
@@ -28,6 +29,7 @@ import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -96,6 +98,7 @@ public final class Replica implements AutoCloseable {
                 }
               },
               node.diskSpace(),
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
               new Spool.Directory(Disk.SYSTEM, state.path()),
               node.connector(),
               node.commitScheduler(),

@@ -337,6 +337,7 @@ final class ServerIncarnation implements LogListener {
           }
         },
         disk::getSpace,
+        () -> 0,
         new Spool.Directory(new MemoryDisk(0), Path.of("/")),
         cluster.network::connect,
         process.createThread(),
