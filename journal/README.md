@@ -36,6 +36,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The caller reads its own reply](caller-reads.md)
 - [Fewer dependent misses](fewer-misses.md)
 - [Popular objects: reports, rankings, pushes and preloads](popular-objects.md)
+- [The CPU time of invalidations, installs and preloads](cache-cpu.md)
 - [Choosing and leaving a server](server-choice.md)
 - [Compression at the client](compression.md)
 - [Transport and TLS](transport.md)

@@ -102,7 +102,7 @@ articles, two alternated pairs took 1,165 and 1,051 µs of CPU time a transactio
 ## What it costs
 
 **A whole fleet that starts at once preloads for a minute or two.** A server allows 52,000 objects a second, for an estimated 0.3 of its cores and 0.5
-of its clients'. On cores that are already saturated, that raises the latency for as long. One new client is limited only by its own 8,000 a second.
+of its clients'. On saturated cores that raised the latency for as long, so [the rate now follows the CPU load](cache-cpu.md). One new client is limited only by its own 8,000 a second.
 
 A pushed version takes about 6 µs to install, mostly memory misses, and saves a miss once in ten. With 400 caches in one process, the profile
 is flat: installs and eviction 13% of the clients' time, invalidations 8% (66 ns each, of which 25 are the filter's memory miss), lookups 3%.
