@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -33,6 +34,7 @@ final class EpollPoller implements Poller {
   private final Map<Integer, EpollSocket> sockets = new ConcurrentHashMap<>();
   private final int epollDescriptor;
   private final int wakeUpDescriptor;
+  private volatile boolean hasFailedClose;
 
   // Confined to the polling thread.
   private final Libc pollLibc = new Libc();
@@ -87,6 +89,9 @@ final class EpollPoller implements Poller {
     if (eventCount != -Libc.EINTR) {
       Libc.checkResult(eventCount);
     }
+    if (hasFailedClose) {
+      repeatFailedCloses();
+    }
     for (int index = 0; index < eventCount; index++) {
       int descriptor = events.get(JAVA_INT, index * EVENT_BYTES + EVENT_DATA_OFFSET);
       EpollSocket socket = sockets.get(descriptor);
@@ -126,7 +131,25 @@ final class EpollPoller implements Poller {
         libc.call(Function.EPOLL_CTL, epollDescriptor, operation, descriptor, event.address(), 0));
   }
 
-  void removeSocket(int descriptor) {
-    sockets.remove(descriptor);
+  /** Another socket may already have the closed descriptor's number. */
+  void removeSocket(EpollSocket socket) {
+    sockets.remove(socket.getDescriptor(), socket);
+  }
+
+  /** Needs no heap. */
+  void recordFailedClose() {
+    hasFailedClose = true;
+  }
+
+  private void repeatFailedCloses() {
+    // The iterator needs heap, so the flag is cleared only once it exists.
+    Iterator<EpollSocket> iterator = sockets.values().iterator();
+    hasFailedClose = false;
+    while (iterator.hasNext()) {
+      EpollSocket socket = iterator.next();
+      if (!socket.isOpen()) {
+        socket.close();
+      }
+    }
   }
 }

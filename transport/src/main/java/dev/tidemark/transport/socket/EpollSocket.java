@@ -45,6 +45,7 @@ final class EpollSocket implements PolledSocket {
   private final MemorySegment socketAddress;
   private @Nullable MemorySegment transferBuffer;
   private boolean closed;
+  private boolean descriptorClosed;
   private int registeredEventMask = NO_EVENTS;
   private boolean interestCleared;
 
@@ -190,13 +191,25 @@ final class EpollSocket implements PolledSocket {
     return !closed;
   }
 
+  /**
+   * A native call needs heap, and so can fail before it starts. The poller keeps this socket until
+   * its descriptor is closed, and repeats the close after its next wait.
+   */
   @Override
   public synchronized void close() {
-    if (!closed) {
-      closed = true;
-      poller.removeSocket(descriptor);
-      libc.closeDescriptor(descriptor);
+    closed = true;
+    if (descriptorClosed) {
+      return;
     }
+    try {
+      libc.closeDescriptor(descriptor);
+      descriptorClosed = true;
+    } finally {
+      if (!descriptorClosed) {
+        poller.recordFailedClose();
+      }
+    }
+    poller.removeSocket(this);
   }
 
   private MemorySegment reserveTransferBuffer(int byteCount) {

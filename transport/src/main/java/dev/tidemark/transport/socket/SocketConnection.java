@@ -51,6 +51,9 @@ public final class SocketConnection implements Connection {
 
   private static final int MAX_BATCHES_PER_TURN = 32;
 
+  /** It exists from the loading of this class on, so its use needs no heap. */
+  private static final String FAILURE_REASON = "Unexpected failure";
+
   private final Scheduler scheduler;
   private final String remoteAddress;
   private final ConnectionSettings settings;
@@ -528,7 +531,11 @@ public final class SocketConnection implements Connection {
   }
 
   private void closeAfterFailure(Throwable failure) {
-    closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
+    try {
+      closeWithGoodbye(ErrorCode.UNAVAILABLE, "Unexpected " + failure.getClass().getSimpleName());
+    } finally {
+      abort(FAILURE_REASON);
+    }
     LOGGER.error(
         "Closed the connection with {} after an unexpected failure", remoteAddress, failure);
   }
