@@ -104,6 +104,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Long runs, restarts and small machines](steady-state.md)
 - [The three load failures, run at full size](failure-scenarios.md)
 - [The publishing benchmark](publishing-benchmark.md)
+- [Measuring release 0.4: cold, delayed, and against PostgreSQL](figures-0.4.md)
 - [Measuring flow control](flow-control-measurements.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
 

@@ -65,7 +65,7 @@ With empty caches, the render p99 was 4.2 (0.3) and 4.6 (9cb4614f) in the first 
 
 ## After shedding the votes that wait for locks
 
-69de3be6 sheds votes that queue for a contended lock or overflow a congested spool. [performance.md](../docs/performance.md#flow-control) has its four runs.
+69de3be6 sheds votes that queue for a contended lock or overflow a congested spool. [figures-0.4.md](figures-0.4.md#flow-control) has its four runs.
 
 - At 9x, draining fell from 32 to 5.4 s, and the longest single commit from 11.4 to 0.14 s. That supports the convoy, without proving it.
 - With 256 MiB, the edit p99 fell from 12.5 to 1.4 s. But 1,209 transactions failed, mostly because the spool was congested: the jobs' load gets other clients refused.
@@ -77,7 +77,7 @@ With empty caches, the render p99 was 4.2 (0.3) and 4.6 (9cb4614f) in the first 
 
 ## The ordinary path
 
-5fd83e5e has credit and the spool. [performance.md](../docs/performance.md#release-04) has its comparison with 0.3. The servers' CPU time on `vandel` was
+5fd83e5e has credit and the spool. [figures-0.4.md](figures-0.4.md#5fd83e5e-against-03) has its comparison with 0.3. The servers' CPU time on `vandel` was
 above the range of 0.3 in all three runs, by 2% in the median. That was not profiled. The first `vandel` run of 0.3 missed its limits without steal time in the measured period.
 
 That comparison replaced the following one of 0.2 and 0.3, at 3x with periods of 15 s. Figures in parentheses had over one core of steal time.

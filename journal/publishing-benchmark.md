@@ -116,7 +116,7 @@ Single runs from 40,000 articles, in steps of 11 or 16 s, on 32 cores. They loca
 - **The decoded cache** had 64 MiB for each client, which 400 clients would fill in about three minutes at 6x
   (an estimate). It now defaults to a quarter of the client's cache.
 
-With the launcher's final options and 100,000 articles, [two runs of three held 5x](../docs/performance.md#publishing) at ece31f8,
+With the launcher's final options and 100,000 articles, [two runs of three held 5x](figures-0.4.md#publishing-in-release-02) at ece31f8,
 with an edit p99 of 12 ms. 6x was not tried with those options. The other run's render p99 of 7.4 ms at 3x is unexplained.
 
 The next step is to take the search for leaves off the apply thread, or to partition apply by key range.
