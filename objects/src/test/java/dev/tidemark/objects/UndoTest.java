@@ -150,6 +150,25 @@ final class UndoTest {
   }
 
   @Test
+  void additionsThatCancelStillConflictWithAConcurrentOverwrite() {
+    PersistentCounter counter = database.run(tx -> PersistentCounter.create(tx).add(tx, 100));
+    PersistentSortedMap<Integer, String> map = createMap(Map.of());
+    long firstTid = commit(tx -> counter.add(tx, 5));
+    long lastTid =
+        commit(
+            tx -> {
+              counter.add(tx, -5);
+              map.put(tx, 1, "bad");
+            });
+
+    try (ObjectTransaction undo = database.begin()) {
+      undo.undoCommits(firstTid, lastTid);
+      commit(counter::delete);
+      assertThatThrownBy(undo::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
   void refusesAKeyThatWasWrittenAgainEvenWithTheSameValue() {
     PersistentSortedMap<Integer, String> map = createMap(Map.of());
     long tid = commit(tx -> map.put(tx, 1, "same"));

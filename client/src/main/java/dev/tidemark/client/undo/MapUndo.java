@@ -27,6 +27,10 @@ public final class MapUndo {
   public record KeyUndo(byte[] key, long restoreTid, BigInteger amount) {
     /** Returns {@link #amount} as a sum of additions, of which there is nearly always one. */
     public long[] splitAmount() {
+      if (restoreTid == 0 && amount.signum() == 0) {
+        // Without a write of the key, the vote would miss an overwrite after the snapshot.
+        return new long[] {0};
+      }
       LongStream.Builder parts = LongStream.builder();
       for (BigInteger rest = amount; rest.signum() != 0; ) {
         long part =

@@ -49,7 +49,7 @@ final class GraphWorkload extends Workload {
           .thenComposeAsync(_ -> client.chooseSnapshot(true), thread)
           .thenComposeAsync(this::readGraph, thread);
     }
-    if (history.isPresent(0, Long.MAX_VALUE) && random.isHit(0.08)) {
+    if (history.isPresent(0, core.getWatermark()) && random.isHit(0.08)) {
       long pastTid =
           history.findLastTidBefore(simulator.getNanos() - random.nextDurationNanos(1, 3000));
       return collectGarbage(
