@@ -27,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
@@ -190,8 +191,18 @@ class DataCommandsTest {
             .isEqualTo(99);
         assertThat(succeed("verify", "--servers", cluster.getServers())).contains(": 0 problems");
 
+        // A restored cluster's change log has just begun, so a label alone is refused (bug 420).
+        Instant startTime = Instant.now();
         reader.run(transaction -> transaction.setLabel("late").delete(firstOid));
-        assertThat(succeed("undo", "--servers", cluster.getServers(), "--label", "late"))
+        assertThat(
+                succeed(
+                    "undo",
+                    "--servers",
+                    cluster.getServers(),
+                    "--label",
+                    "late",
+                    "--since",
+                    startTime))
             .contains("1 restored");
       }
     }

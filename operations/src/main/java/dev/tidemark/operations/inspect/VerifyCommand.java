@@ -59,7 +59,10 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       long tid = pin.getSnapshotTid();
       long nextOid = cluster.locate(null, tid).nextOid();
-      LongPredicate isRetired = loadRetiredOids(pin);
+      boolean isImportUnfinished =
+          nextOid <= ImportMarker.OID && pin.loadVersion(ImportMarker.OID).exists();
+      // Only the marker can be loaded during an import, which excludes a collection.
+      LongPredicate isRetired = isImportUnfinished ? _ -> false : loadRetiredOids(pin);
       Progress progress = new Progress("Verifying", nextOid);
       for (long oid = 0; oid < nextOid; ) {
         long endOid =
@@ -67,7 +70,7 @@ public final class VerifyCommand implements Callable<Integer> {
         progress.advance(endOid - oid);
         oid = endOid;
       }
-      if (nextOid <= ImportMarker.OID && pin.loadVersion(ImportMarker.OID).exists()) {
+      if (isImportUnfinished) {
         addProblem("An import is unfinished; if it has stopped, repeat its command");
       }
       Result result = new Result(tid, servers.size(), objectCount, problemCount, problems);
