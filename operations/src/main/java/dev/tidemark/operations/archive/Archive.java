@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterators;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import java.util.zip.CRC32C;
@@ -111,10 +112,9 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * Reads a manifest of {@code currentFormat}, or of an earlier version. Version 1 has no checksum,
-   * and version 2 differs only in what the listed files may contain.
+   * Reads a manifest of {@code currentFormat}, or of an earlier version. Version 1 has no checksum.
    *
-   * @param migration adds the current fields to a manifest of version 1
+   * @param migration adds the current fields that a manifest of an earlier version lacks
    */
   public <M> M readManifest(Class<M> type, String currentFormat, Consumer<ObjectNode> migration)
       throws IOException {
@@ -124,17 +124,23 @@ public final class Archive implements AutoCloseable {
       }
       JsonNode checksum = manifest.remove(CHECKSUM_FIELD);
       String format = manifest.path("format").asString("");
-      String formatPrefix = currentFormat.substring(0, currentFormat.indexOf('/') + 1);
-      boolean hasCurrentFields = format.equals(currentFormat) || format.equals(formatPrefix + 2);
-      if (checksum == null ? hasCurrentFields : checksum.asLong(-1) != computeChecksum(manifest)) {
+      int versionIndex = currentFormat.indexOf('/') + 1;
+      List<String> knownFormats =
+          IntStream.rangeClosed(1, Integer.parseInt(currentFormat.substring(versionIndex)))
+              .mapToObj(version -> currentFormat.substring(0, versionIndex) + version)
+              .toList();
+      if (checksum == null
+          ? knownFormats.indexOf(format) > 0
+          : checksum.asLong(-1) != computeChecksum(manifest)) {
         throw createDamageError(MANIFEST, "it fails its checksum");
       }
-      if (format.equals(formatPrefix + 1)) {
-        migration.accept(manifest);
-      } else if (!hasCurrentFields) {
+      if (!knownFormats.contains(format)) {
         throw new CommandException(
             ExitCode.USAGE,
             "%s has the format '%s'; expected '%s'".formatted(directory, format, currentFormat));
+      }
+      if (!format.equals(currentFormat)) {
+        migration.accept(manifest);
       }
       return JSON.treeToValue(manifest.put("format", currentFormat), type);
     } catch (JacksonException invalid) {

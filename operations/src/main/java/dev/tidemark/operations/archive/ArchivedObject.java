@@ -6,9 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.protocol.ObjectKind;
-import dev.tidemark.tree.ExportedRoots;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param data null for a delete
  * @param referencesComplete false if {@code data} may refer to any object
- * @param kind the code of its {@link ObjectKind}. An export holds nodes as plain objects
+ * @param kind the code of its {@link ObjectKind}
  */
 public record ArchivedObject(
     long oid,
@@ -51,16 +49,6 @@ public record ArchivedObject(
         references,
         Objects.requireNonNullElse(complete, references.getCount() > 0),
         Objects.requireNonNullElse(kind, ObjectKind.PLAIN.getCode()));
-  }
-
-  public static ArchivedObject from(ObjectVersion version) {
-    return new ArchivedObject(
-        version.oid(),
-        version.data(),
-        ReferenceList.wrapOids(
-            ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids())),
-        version.referencesComplete(),
-        (version.kind().isObject() ? version.kind() : ObjectKind.PLAIN).getCode());
   }
 
   @JsonIgnore

@@ -34,7 +34,7 @@ public final class ReferenceList {
   }
 
   /** Does not copy {@code oids}, which the caller must not modify afterwards. */
-  static ReferenceList wrapOids(long[] oids) {
+  public static ReferenceList wrapOids(long[] oids) {
     Supplier<LongStream> source = () -> LongStream.of(oids);
     return new ReferenceList(oids.length, source, () -> encodeVarints(source));
   }

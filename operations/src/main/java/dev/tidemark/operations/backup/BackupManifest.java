@@ -53,7 +53,10 @@ public record BackupManifest(
     return archive.readManifest(
         BackupManifest.class,
         FORMAT,
-        fields -> fields.put("updateTimeMicros", fields.path("position").path("tid").asLong(0)));
+        fields ->
+            fields.putIfAbsent(
+                "updateTimeMicros",
+                fields.numberNode(fields.path("position").path("tid").asLong(0))));
   }
 
   void checkBaseIsComplete() {

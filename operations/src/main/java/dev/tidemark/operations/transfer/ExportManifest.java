@@ -28,7 +28,7 @@ public record ExportManifest(
     long endOid = 0;
     for (JsonNode part : fields.path("parts")) {
       endOid += VERSION_1_OIDS_PER_PART;
-      if (part instanceof ObjectNode partFields) {
+      if (part instanceof ObjectNode partFields && !partFields.has("endOid")) {
         partFields.put("endOid", Math.min(endOid, fields.path("nextOid").asLong(0)));
       }
     }

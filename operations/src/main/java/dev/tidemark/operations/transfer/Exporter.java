@@ -8,15 +8,18 @@ import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
+import dev.tidemark.operations.archive.ReferenceList;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.admin.CommitListing.Page;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.tree.ExportedRoots;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
@@ -227,7 +230,14 @@ final class Exporter {
 
   /** Returns the object's size. */
   private static long writeObject(ObjectVersion version, Consumer<ArchivedObject> output) {
-    ArchivedObject object = ArchivedObject.from(version);
+    ArchivedObject object =
+        new ArchivedObject(
+            version.oid(),
+            version.data(),
+            ReferenceList.wrapOids(
+                ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids())),
+            version.referencesComplete(),
+            (version.kind().isObject() ? version.kind() : ObjectKind.PLAIN).getCode());
     if (version.exists()) {
       output.accept(object);
     }
