@@ -40,6 +40,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Choosing and leaving a server](server-choice.md)
 - [Compression at the client](compression.md)
 - [Transport and TLS](transport.md)
+- [Access rights and revocation](access-rights.md)
 - [Streams with credit](streams.md)
 - [The server's side of the request path](server-request-path.md)
 - [Shorter paths for a miss and a commit](short-paths.md)

@@ -28,7 +28,14 @@ _COLLECTION_LABEL = "tidemark gc"
 REFERENCES_LABEL = "tidemark references"
 STATE_LABEL = "tidemark-zodb state"
 _INTERNAL_LABELS = frozenset(
-    {"tidemark blob chunks", _COLLECTION_LABEL, REFERENCES_LABEL, STATE_LABEL, IMPORT_LABEL}
+    {
+        "tidemark access",
+        "tidemark blob chunks",
+        _COLLECTION_LABEL,
+        REFERENCES_LABEL,
+        STATE_LABEL,
+        IMPORT_LABEL,
+    }
 )
 
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.operations.access.RevokeCommand;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -17,11 +18,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Issues and renews certificates after {@code init}. */
+/** Issues, renews and revokes certificates after {@code init}. */
 @Command(
     name = "certificate",
-    description = "Issue and renew certificates.",
-    subcommands = {CertificateCommand.Issue.class, CertificateCommand.CreateAuthority.class})
+    description = "Issue, renew and revoke certificates.",
+    subcommands = {
+      CertificateCommand.Issue.class,
+      RevokeCommand.class,
+      CertificateCommand.CreateAuthority.class
+    })
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 final class CertificateCommand {

@@ -42,6 +42,7 @@ public final class Main {
           InitCommand.class,
           ServerCommand.class,
           CertificateCommand.class,
+          AccessCommand.class,
           StatusCommand.class,
           MemberCommand.class,
           InspectCommand.class,

@@ -16,6 +16,7 @@ import dev.tidemark.protocol.BlobManifest;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.MapLabels;
+import dev.tidemark.protocol.Message.StoreAccessPolicy;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -46,6 +47,7 @@ final class UndoCommand implements Callable<Integer> {
   private static final Set<String> HOUSEKEEPING_LABELS =
       Set.of(
           BlobManifest.LABEL,
+          StoreAccessPolicy.LABEL,
           GarbageOptions.LABEL,
           GarbageOptions.REFERENCES_LABEL,
           MapLabels.HANDOVER);

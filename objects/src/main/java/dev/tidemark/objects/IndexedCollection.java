@@ -129,12 +129,25 @@ public final class IndexedCollection<T> {
       ObjectVersion object = snapshot.findVersion(oid);
       if (object == null
           || !new Membership(collection.oid).equals(ObjectHeader.findMembership(object))
-          || !collection.hasMember(object)) {
+          || !collection.hasMember(object)
+          || !isListedMember(snapshot, collection, object)) {
         return Optional.empty();
       }
       Ref<T> reference = new Ref<>(oid);
       return Optional.of(new Member<>(reference, castMember(snapshot.get(reference))));
     }
+  }
+
+  /**
+   * The primary takes an object's first reference for its collection. A writer that is limited to
+   * another collection could name this one in the header only.
+   */
+  private static boolean isListedMember(
+      ObjectSnapshot snapshot, CollectionVersion collection, ObjectVersion object) {
+    long[] references = object.referencedOids();
+    return references.length == 0
+        || references[0] == collection.oid
+        || collection.stored.getMemberMap().containsMember(snapshot, object.oid());
   }
 
   /** Loads what lookups or inserts of {@code keys} in a unique index need, in one batch. */

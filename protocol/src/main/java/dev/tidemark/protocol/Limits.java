@@ -36,6 +36,9 @@ public final class Limits {
    */
   public static final long CLIENT_STATE_OID = MAX_OID - 1;
 
+  /** Holds the grants and revocations. Only the primary writes it. */
+  public static final long ACCESS_POLICY_OID = MAX_OID - 2;
+
   /** No claim skips beyond this OID, so that a quarter of all OIDs is left for later creates. */
   public static final long MAX_CLAIMED_OID = MAX_OID - (1L << 38);
 

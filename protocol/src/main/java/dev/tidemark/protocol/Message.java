@@ -489,6 +489,21 @@ public sealed interface Message {
   record TrimHistory(long horizonTid) implements PrimaryRequest {}
 
   /**
+   * On a control connection: replaces the object {@link Limits#ACCESS_POLICY_OID}. Answered like a
+   * {@link Finish}, or by a {@link Conflict}.
+   *
+   * @param readTid the TID of the version to replace, 0 if there is none, or {@link #ANY_TID}
+   * @param writer the name in the operator's certificate, which the receiving server sets
+   */
+  record StoreAccessPolicy(long readTid, byte[] policy, String writer) implements PrimaryRequest {
+    public static final String LABEL = "tidemark access";
+    public static final long ANY_TID = -1;
+
+    /** Holds about 500 grants or revocations, and fits into one frame. */
+    public static final int MAX_POLICY_BYTES = 48 << 10;
+  }
+
+  /**
    * Between servers: asks the primary to log {@code nonce}. The server that then applies it holds
    * every commit saved before it asked. Answered by {@link BarrierProposed}.
    *

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.commit.CommitContext;
 import dev.tidemark.server.commit.LockStorage;
 import dev.tidemark.server.commit.PrimaryRouter;
@@ -74,6 +75,7 @@ public final class ServerCore {
   private final List<SessionGroup> groups = new CopyOnWriteArrayList<>();
   private final StateMachine stateMachine;
   private final EntryPrefetcher prefetcher;
+  private final AccessPolicyCache accessPolicies;
   private final Barriers barriers;
   private final ApplyReporter applyReporter;
   private final CommitContext commitContext;
@@ -129,6 +131,7 @@ public final class ServerCore {
             environment.store(),
             scheduler.guard(environment.store().getWorkers().reads().executor()));
     Supplier<ReplicatedState> state = stateMachine::getState;
+    accessPolicies = new AccessPolicyCache(environment.store(), state);
     Executor catchUpExecutor = scheduler.guard(environment.catchUpExecutor());
     barriers = new Barriers(scheduler, environment.random().nextLong(), this::sendBarrier);
     ClusterClock clock =
@@ -157,6 +160,7 @@ public final class ServerCore {
                 environment.store(),
                 environment.changeLog(),
                 state,
+                accessPolicies,
                 scheduler,
                 loadExecutor,
                 catchUpExecutor,
@@ -195,6 +199,7 @@ public final class ServerCore {
                 counters),
             barriers,
             router,
+            accessPolicies,
             () -> draining,
             new RecentVersions(
                 environment.store(), HeapShare.RECENT_VERSIONS.getBytes(settings.heapBytes())),
@@ -289,6 +294,10 @@ public final class ServerCore {
   /** Returns the TID up to which the commits are older than any server must retain. */
   public long getExpiredChangesTid() {
     return getState().getTimeline().getTidBefore(commitContext.settings().exactChangeRetention());
+  }
+
+  public AccessPolicyCache getAccessPolicies() {
+    return accessPolicies;
   }
 
   public ServerCounters getCounters() {

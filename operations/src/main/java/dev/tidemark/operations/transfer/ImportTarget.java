@@ -41,6 +41,7 @@ final class ImportTarget {
   Roaring64Bitmap listOids(long snapshotTid) {
     Roaring64Bitmap oids = new Roaring64Bitmap();
     client.listOids(snapshotTid, 0, ImportMarker.OID).forEach(oids::addLong);
+    oids.removeLong(Limits.ACCESS_POLICY_OID);
     return oids;
   }
 

@@ -114,6 +114,11 @@ final class MessageDecoder {
       case FOUND_COMMIT -> new FoundCommit(in.getBoolean(), CommitRecord.wrapBytes(in.getBytes()));
       case LIST_COMMITS -> HistoryCodec.decodeRequest(in);
       case COMMIT_LIST -> HistoryCodec.decodeReply(in);
+      case STORE_ACCESS_POLICY ->
+          new Message.StoreAccessPolicy(
+              in.getLong(),
+              in.getBytes(Message.StoreAccessPolicy.MAX_POLICY_BYTES),
+              in.getString());
       case TRIM_HISTORY -> new TrimHistory(in.getLong());
       case COLLECT_GARBAGE -> MaintenanceCodec.decodeRequest(in);
       case GARBAGE_STATUS -> MaintenanceCodec.decodeStatus(in);

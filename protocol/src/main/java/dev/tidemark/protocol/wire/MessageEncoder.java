@@ -120,6 +120,11 @@ final class MessageEncoder {
               .putBytes(m.record().getBytes());
       case ListCommits m -> HistoryCodec.encodeRequest(m, out.putEnum(MessageType.LIST_COMMITS));
       case CommitList m -> HistoryCodec.encodeReply(m, out.putEnum(MessageType.COMMIT_LIST));
+      case Message.StoreAccessPolicy m ->
+          out.putEnum(MessageType.STORE_ACCESS_POLICY)
+              .putLong(m.readTid())
+              .putBytes(m.policy())
+              .putString(m.writer());
       case TrimHistory m -> out.putEnum(MessageType.TRIM_HISTORY).putLong(m.horizonTid());
       case Message.CollectGarbage m ->
           MaintenanceCodec.encodeRequest(m, out.putEnum(MessageType.COLLECT_GARBAGE));

@@ -101,6 +101,7 @@ public final class SampleMessages {
         new Message.CommitList(
             1, 2, List.of(new LoggedCommit(bytes, CommitRecord.EMPTY.withWriter("writer")))),
         new Message.TrimHistory(1),
+        new Message.StoreAccessPolicy(1, bytes, "writer"),
         new Message.CollectGarbage(1, new GarbageOptions(2, true, false)),
         new Message.GarbageStatus(
             new GarbageReport(GarbageReport.Phase.SWEEPING, 1, 2, 3, 4, 5, 6), 7),

@@ -3,6 +3,7 @@ package dev.tidemark.server.commit;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.ApplyProgress;
@@ -156,6 +157,8 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case RenewReservation renewal -> reservations.renew(renewal.reservationId(), reply);
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
+      case Message.StoreAccessPolicy update ->
+          AccessUpdates.storePolicy(update, context.state().get(), ownCommits, reply);
       case TrimHistory trim -> trimHistory(trim.horizonTid(), reply);
       case CollectGarbage collection -> reply.accept(collector.answerRequest(collection));
       case Barrier barrier -> {

@@ -28,6 +28,12 @@ final class OwnCommits implements Committer {
 
   @Override
   public void commitWrites(String label, List<Write> writes, Consumer<PrimaryReply> reply) {
+    commitWrites(label, "", writes, reply);
+  }
+
+  /** The commit's record names {@code operatorName} as its client. No grant limits it. */
+  void commitWrites(
+      String label, String operatorName, List<Write> writes, Consumer<PrimaryReply> reply) {
     long lastTid = context.state().get().getLastTid();
     CommitId commitId = new CommitId(lastTid, clientId, ++sequence);
     long[] none = AddedReferences.NONE;
@@ -41,7 +47,7 @@ final class OwnCommits implements Committer {
             none,
             false,
             none,
-            "",
+            operatorName,
             label,
             new byte[0],
             0,
@@ -52,7 +58,7 @@ final class OwnCommits implements Committer {
             "");
     openCommitIds.add(commitId);
     votes.voteAsPrimary(
-        Footprint.createFromVote(vote, List.of(), true),
+        Footprint.createFromOwnVote(vote),
         outcome -> {
           openCommitIds.remove(commitId);
           reply.accept(outcome);

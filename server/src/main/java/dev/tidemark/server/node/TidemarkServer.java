@@ -173,6 +173,9 @@ public final class TidemarkServer implements AutoCloseable {
       directory.completeBootstrap();
       resources.add(fileMonitor.startChecks(this::getCore));
       resources.add(fence.startRequests());
+      if (credentials != null) {
+        resources.add(new RevocationMonitor(credentials, this::getCore));
+      }
       acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
       // The port closes before the core does.
       resources.add(earlyListener == null ? listen.get() : earlyListener);

@@ -142,9 +142,11 @@ final class ClientSession extends Session {
       case ListCommits request -> changeRequests.listCommits(requestId, request);
       case FindEpoch(long tid) ->
           connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
-      case Barrier _ -> closeOnUnexpected(message);
+      case Barrier _, Message.StoreAccessPolicy _ -> closeOnUnexpected(message);
       case PrimaryRequest request -> {
-        if (checkRole(requestId, getRequiredRole(request)) && checkCapacity(requestId, request)) {
+        if (checkRole(requestId, getRequiredRole(request))
+            && checkGrant(requestId, request)
+            && checkCapacity(requestId, request)) {
           context.router().submit(request, createOrigin(sentTid), openRequest(requestId));
         }
       }
@@ -157,6 +159,25 @@ final class ClientSession extends Session {
       return horizonTid == 0 ? Role.READ : Role.ADMIN;
     }
     return request.equals(AllocateOids.QUERY) ? Role.READ : Role.WRITE;
+  }
+
+  /** Refuses a restricted writer what affects the whole database. The primary checks its votes. */
+  private boolean checkGrant(long requestId, PrimaryRequest request) {
+    boolean databaseWide =
+        request instanceof Message.CollectGarbage
+            || (request instanceof AllocateOids allocation && allocation.minimumOid() > 0);
+    String name = connection.getRemoteName();
+    if (!databaseWide
+        || context.accessPolicies().getLoadedPolicy().resolveGrant(name).unrestricted()) {
+      return true;
+    }
+    connection.send(
+        requestId,
+        new Refused(
+            ErrorCode.PERMISSION_DENIED,
+            "The certificate '%s' is limited to collections, so it cannot collect garbage or claim OIDs"
+                .formatted(name)));
+    return false;
   }
 
   private Origin createOrigin(long sentTid) {

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Message.AdminRequest;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.StoreAccessPolicy;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.server.commit.PrimaryRouter.Origin;
@@ -30,6 +31,17 @@ final class ControlSession extends Session {
   @Override
   public void onMessage(long requestId, Message message) {
     switch (message) {
+      case StoreAccessPolicy update when connection.getRemoteRole() != Role.SERVER -> {
+        if (checkRole(requestId, Role.ADMIN) && checkCapacity(requestId, update)) {
+          String name = connection.getRemoteName();
+          context
+              .router()
+              .submit(
+                  new StoreAccessPolicy(update.readTid(), update.policy(), name),
+                  Origin.createForClient(Long.MAX_VALUE, name),
+                  openRequest(requestId));
+        }
+      }
       case PrimaryRequest request -> {
         if (checkRole(requestId, Role.SERVER) && checkCapacity(requestId, request)) {
           context.router().submit(request, Origin.STANDBY, openRequest(requestId));

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.RetiredServer;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.commit.PrimaryRouter;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
@@ -31,6 +32,7 @@ public record SessionContext(
     CatchUpReader catchUpReader,
     Barriers barriers,
     PrimaryRouter router,
+    AccessPolicyCache accessPolicies,
     BooleanSupplier draining,
     RecentVersions recentVersions,
     PopularityTracker popularity,

@@ -34,15 +34,21 @@ public final class CertificateRoles {
   /** Returns the most specific common name of the remote subject, or the subject if it has none. */
   public static String getRemoteName(SSLSession session)
       throws SSLPeerUnverifiedException, CertificateException {
-    LdapName subject = parseSubject((X509Certificate) session.getPeerCertificates()[0]);
+    return parseName((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
+  /** Like {@link #getRemoteName}. The result is never empty. */
+  public static String parseName(X509Certificate certificate) throws CertificateException {
+    LdapName subject = parseSubject(certificate);
     return subject.getRdns().reversed().stream()
         .filter(name -> name.getType().equalsIgnoreCase("CN") && name.getValue() instanceof String)
         .map(name -> (String) name.getValue())
+        .filter(name -> !name.isEmpty())
         .findFirst()
         .orElseGet(subject::toString);
   }
 
-  static Role parseRole(X509Certificate certificate) throws CertificateException {
+  public static Role parseRole(X509Certificate certificate) throws CertificateException {
     List<Rdn> names = parseSubject(certificate).getRdns();
     for (Role role : Role.values()) {
       if (names.stream()

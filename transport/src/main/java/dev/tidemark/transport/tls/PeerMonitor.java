@@ -1,6 +1,7 @@
 package dev.tidemark.transport.tls;
 
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,25 +14,27 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes the open connections whose remote certificate has expired, or whose authority is no longer
- * trusted. Its virtual thread runs while there is a connection. Thread-safe.
+ * Closes the open connections whose remote certificate has expired or is revoked, or whose
+ * authority is no longer trusted. Its virtual thread runs while there is a connection. Thread-safe.
  */
 final class PeerMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  private final Supplier<X509TrustManager> trustManagerSource;
+  private final Supplier<TlsMaterial> materialSource;
 
   // Guarded by this object's monitor.
   private final List<Watch> watches = new ArrayList<>();
   private boolean running;
 
-  /** {@code trustManagerSource} returns another instance when the authorities have changed. */
-  PeerMonitor(Supplier<X509TrustManager> trustManagerSource) {
-    this.trustManagerSource = trustManagerSource;
+  /**
+   * {@code materialSource} returns another instance when the authorities or revocations have
+   * changed.
+   */
+  PeerMonitor(Supplier<TlsMaterial> materialSource) {
+    this.materialSource = materialSource;
   }
 
   synchronized void addConnection(
@@ -66,33 +69,37 @@ final class PeerMonitor {
   }
 
   private void checkWatches(List<Watch> openWatches) {
-    X509TrustManager trustManager = trustManagerSource.get();
+    TlsMaterial material = materialSource.get();
     Instant now = Instant.now();
     // Most clients share a certificate.
     Map<PeerCertificate, Optional<String>> refusals = new HashMap<>();
     for (Watch watch : openWatches) {
-      if (!trustManager.equals(watch.acceptingTrustManager) || now.isAfter(watch.expiry)) {
+      if (!material.equals(watch.acceptingMaterial) || now.isAfter(watch.expiry)) {
         refusals
-            .computeIfAbsent(watch.certificate, peer -> findRefusal(peer, trustManager))
-            .ifPresentOrElse(
-                watch::closeConnection, () -> watch.acceptingTrustManager = trustManager);
+            .computeIfAbsent(watch.certificate, peer -> findRefusal(peer, material))
+            .ifPresentOrElse(watch::closeConnection, () -> watch.acceptingMaterial = material);
       }
     }
   }
 
-  private static Optional<String> findRefusal(PeerCertificate peer, X509TrustManager trustManager) {
+  private static Optional<String> findRefusal(PeerCertificate peer, TlsMaterial material) {
+    X509Certificate certificate = peer.chain().getFirst();
+    String reason;
     try {
-      peer.checkTrusted(trustManager);
-      return Optional.empty();
+      peer.checkTrusted(material.trustManager());
+      if (!material.revocations().containsCertificate(certificate)) {
+        return Optional.empty();
+      }
+      reason = "is revoked";
     } catch (CertificateException _) {
-      return Optional.of(
-          "the certificate of %s %s"
-              .formatted(
-                  peer.chain().getFirst().getSubjectX500Principal().getName(),
-                  Instant.now().isAfter(peer.getExpiry())
-                      ? "expired at " + peer.getExpiry()
-                      : "has no authority that " + TlsCredentials.AUTHORITIES_FILE + " lists"));
+      reason =
+          Instant.now().isAfter(peer.getExpiry())
+              ? "expired at " + peer.getExpiry()
+              : "has no authority that " + TlsCredentials.AUTHORITIES_FILE + " lists";
     }
+    return Optional.of(
+        "the certificate of %s %s"
+            .formatted(certificate.getSubjectX500Principal().getName(), reason));
   }
 
   private static final class Watch {
@@ -102,7 +109,7 @@ final class PeerMonitor {
     final Consumer<String> closeAction;
 
     /** Null at first, because a resumed session skips the trust manager. */
-    @Nullable X509TrustManager acceptingTrustManager;
+    @Nullable TlsMaterial acceptingMaterial;
 
     Watch(PeerCertificate certificate, BooleanSupplier isOpen, Consumer<String> closeAction) {
       this.certificate = certificate;

@@ -25,21 +25,21 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
     source.get().trustManager().checkClientTrusted(chain, authType, engine);
-    checkRole(chain, minimumClientRole);
+    checkClient(chain);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
       throws CertificateException {
     source.get().trustManager().checkClientTrusted(chain, authType, socket);
-    checkRole(chain, minimumClientRole);
+    checkClient(chain);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     source.get().trustManager().checkClientTrusted(chain, authType);
-    checkRole(chain, minimumClientRole);
+    checkClient(chain);
   }
 
   @Override
@@ -74,6 +74,13 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return new X509Certificate[0];
+  }
+
+  private void checkClient(X509Certificate[] chain) throws CertificateException {
+    checkRole(chain, minimumClientRole);
+    if (source.get().revocations().containsCertificate(chain[0])) {
+      throw new CertificateException("the certificate is revoked");
+    }
   }
 
   private static void checkExactHostName(X509Certificate certificate, String host)

@@ -40,7 +40,7 @@ public final class TlsCredentials {
   }
 
   private final Path directory;
-  private final PeerMonitor peerMonitor = new PeerMonitor(() -> getMaterial().trustManager());
+  private final PeerMonitor peerMonitor = new PeerMonitor(this::getMaterial);
   private TlsMaterial material;
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
@@ -87,14 +87,23 @@ public final class TlsCredentials {
 
   /**
    * Watches a connection after its handshake, for as long as {@code isOpen} is true. Within two
-   * seconds of the expiry of its remote certificate, or of the removal of that one's authority,
-   * {@code closeAction} gets the reason. Both run on another thread.
+   * seconds of the expiry of its remote certificate, of its revocation, or of the removal of its
+   * authority, {@code closeAction} gets the reason. Both run on another thread.
    */
   public void watchPeer(SSLEngine engine, BooleanSupplier isOpen, Consumer<String> closeAction)
       throws SSLPeerUnverifiedException {
     PeerCertificate peer =
         PeerCertificate.getFromSession(engine.getSession(), engine.getUseClientMode());
     peerMonitor.addConnection(peer, isOpen, closeAction);
+  }
+
+  /** Refuses these clients from now on, also those that {@link #watchPeer} watches. */
+  public synchronized void setRevocations(Revocations revocations) {
+    if (!revocations.equals(material.revocations())) {
+      material = material.withRevocations(revocations);
+      // A new context forgets the sessions that could be resumed.
+      engineContext = null;
+    }
   }
 
   /** Checks the client of an accepted session against the present time and authorities. */
@@ -186,7 +195,7 @@ public final class TlsCredentials {
   private void replaceMaterial(PemFiles files, MaterialCheck check)
       throws IOException, GeneralSecurityException {
     if (!files.equals(material.files())) {
-      TlsMaterial reloaded = TlsMaterial.parse(files);
+      TlsMaterial reloaded = TlsMaterial.parse(files).withRevocations(material.revocations());
       check.checkMaterial(reloaded);
       material = reloaded;
       // A new context forgets the sessions that the old authorities admitted.

@@ -21,7 +21,8 @@ record TlsMaterial(
     X509Certificate[] chain,
     PrivateKey key,
     Role role,
-    X509ExtendedTrustManager trustManager) {
+    X509ExtendedTrustManager trustManager,
+    Revocations revocations) {
   record PemFiles(String authorities, String certificate, String key) {}
 
   static PemFiles readFiles(Path directory) throws IOException {
@@ -57,7 +58,12 @@ record TlsMaterial(
         chain,
         key,
         CertificateRoles.parseRole(chain[0]),
-        (X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+        (X509ExtendedTrustManager) factory.getTrustManagers()[0],
+        Revocations.NONE);
+  }
+
+  TlsMaterial withRevocations(Revocations newRevocations) {
+    return new TlsMaterial(files, chain, key, role, trustManager, newRevocations);
   }
 
   static String readFile(Path directory, String name) throws IOException {

@@ -117,6 +117,7 @@ public final class ConflictIndex {
         && (!belowKeyFloor || footprint.maps().isEmpty())
         && !CheckedRoots.needsNodes(footprint.vote(), store, recentKeys.getFloorTid())
         && footprint.readsVerified()
+        && !GrantValidation.isNeeded(footprint.vote(), context.accessPolicies())
         && !countsNodes) {
       verdict.accept(new Verdict(null, cost));
       return;

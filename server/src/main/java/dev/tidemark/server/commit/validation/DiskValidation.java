@@ -59,7 +59,10 @@ final class DiskValidation {
     CommitCost cost = knownCost;
     PrimaryReply rejection;
     try {
-      rejection = findReferenceToDeletedObject();
+      rejection = GrantValidation.findRefusal(footprint, context, versions);
+      if (rejection == null) {
+        rejection = findReferenceToDeletedObject();
+      }
       if (rejection == null) {
         rejection = findMapRejection();
       }

@@ -24,6 +24,7 @@ import java.util.function.LongFunction;
  * @param loggedWrites the writes that change something
  * @param readsVerified whether {@link ResidentReads} has matched every entry that the vote read,
  *     and found every node that apply may need
+ * @param fromPrimary whether the primary has made the vote, which may then write the access policy
  * @param writeSet the encoded {@link WriteSet}; empty unless it writes a map
  */
 public record Footprint(
@@ -33,10 +34,21 @@ public record Footprint(
     List<MapFootprint> maps,
     List<Write> loggedWrites,
     boolean readsVerified,
+    boolean fromPrimary,
     byte[] writeSet) {
   /** {@code maps} has the decoded form of each map write of the vote. */
   public static Footprint createFromVote(
       Vote vote, List<MapFootprint> maps, boolean readsVerified) {
+    return create(vote, maps, readsVerified, /* fromPrimary= */ false);
+  }
+
+  /** Returns the footprint of a vote of the primary that writes no map. */
+  public static Footprint createFromOwnVote(Vote vote) {
+    return create(vote, List.of(), /* readsVerified= */ true, /* fromPrimary= */ true);
+  }
+
+  private static Footprint create(
+      Vote vote, List<MapFootprint> maps, boolean readsVerified, boolean fromPrimary) {
     List<Write> objectWrites = new ArrayList<>(vote.writes().size());
     List<Write> loggedWrites = new ArrayList<>(vote.writes().size());
     int mapIndex = 0;
@@ -62,6 +74,7 @@ public record Footprint(
         maps,
         loggedWrites,
         readsVerified,
+        fromPrimary,
         encodeWriteSet(vote, maps));
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
@@ -19,6 +20,7 @@ public record ValidationContext(
     NodeCachingStore store,
     ChangeLog changeLog,
     Supplier<ReplicatedState> state,
+    AccessPolicyCache accessPolicies,
     Scheduler scheduler,
     Executor loadExecutor,
     Executor catchUpExecutor,

@@ -67,7 +67,8 @@ final class VoteValidation {
     for (Write write : footprint.objectWrites()) {
       long oid = write.oid();
       boolean marker = ImportGuard.isMarker(oid, state);
-      if (!state.isOidIssued(oid) && !marker) {
+      boolean policyUpdate = oid == Limits.ACCESS_POLICY_OID && footprint.fromPrimary();
+      if (!state.isOidIssued(oid) && !marker && !policyUpdate) {
         return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
       }
       long currentTid = store.getCurrentTid(oid);

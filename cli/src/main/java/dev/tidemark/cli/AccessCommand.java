@@ -1,0 +1,191 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.objects.CollectionLayout;
+import dev.tidemark.operations.access.PolicyEditor;
+import dev.tidemark.operations.access.PolicyListing;
+import dev.tidemark.server.access.AccessPolicy;
+import dev.tidemark.server.access.AccessPolicy.Grant;
+import dev.tidemark.server.access.AccessPolicy.GrantedCollection;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands that limit what the certificates of the role write may change. */
+@Command(
+    name = "access",
+    description = "Limit a certificate's writes to some collections.",
+    subcommands = {
+      AccessCommand.GrantAccess.class,
+      AccessCommand.RemoveGrant.class,
+      AccessCommand.SetDefault.class,
+      AccessCommand.ListPolicy.class,
+      AccessCommand.ResetPolicy.class
+    })
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+final class AccessCommand {
+  private enum Access {
+    READ,
+    WRITE
+  }
+
+  private AccessCommand() {}
+
+  /** Prints the policy that results. */
+  abstract static class PolicyCommand implements Callable<Integer> {
+    @Mixin private ConnectionOptions connection;
+    @Mixin private OutputOptions output;
+
+    abstract AccessPolicy runCommand(PolicyEditor editor);
+
+    @Override
+    public Integer call() {
+      try (PolicyEditor editor = new PolicyEditor(connection)) {
+        return PolicyListing.printPolicy(runCommand(editor), output);
+      }
+    }
+  }
+
+  @Command(
+      name = "grant",
+      description = "Set a name's access to collections. It then writes only what was granted.")
+  static final class GrantAccess extends PolicyCommand {
+    static final class Scope {
+      @Option(
+          names = "--collection",
+          split = ",",
+          paramLabel = "COLLECTION",
+          description = "Indexed collections, by name.")
+      List<String> collectionNames = new ArrayList<>();
+
+      @Option(names = "--all", description = "The whole database.")
+      boolean all;
+    }
+
+    @Parameters(paramLabel = "NAME", description = "The certificate's common name.")
+    private String name;
+
+    @ArgGroup(multiplicity = "1")
+    private Scope scope;
+
+    @Option(
+        names = "--role",
+        paramLabel = "read|write",
+        defaultValue = "write",
+        description = "read withdraws the right to write. Default: write.")
+    private Access access;
+
+    @Override
+    AccessPolicy runCommand(PolicyEditor editor) {
+      if (name.isBlank()) {
+        throw new CommandException(ExitCode.USAGE, "NAME is empty");
+      }
+      if (scope.all) {
+        Grant grant = access == Access.WRITE ? Grant.EVERYTHING : Grant.NOTHING;
+        return editor.updatePolicy(policy -> policy.withGrant(name, grant));
+      }
+      List<CollectionLayout> layouts =
+          CollectionLayout.listLayouts(editor.getCluster().getClient());
+      return editor.updatePolicy(policy -> policy.withGrant(name, changeGrant(policy, layouts)));
+    }
+
+    private Grant changeGrant(AccessPolicy policy, List<CollectionLayout> layouts) {
+      Grant current = policy.resolveGrant(name);
+      if (access == Access.READ && current.unrestricted()) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "%s may write everything. Grant it the collections that it needs, or pass --all --role read"
+                .formatted(name));
+      }
+      List<GrantedCollection> collections = new ArrayList<>(current.collections());
+      for (String collectionName : scope.collectionNames.stream().map(String::strip).toList()) {
+        // The collection of an earlier grant may have been deleted.
+        boolean removed = collections.removeIf(each -> each.name().equals(collectionName));
+        if (access == Access.WRITE) {
+          collections.add(new GrantedCollection(collectionName, findOid(layouts, collectionName)));
+        } else if (!removed) {
+          long oid = findOid(layouts, collectionName);
+          collections.removeIf(each -> each.oid() == oid);
+        }
+      }
+      return new Grant(false, collections);
+    }
+
+    private static long findOid(List<CollectionLayout> layouts, String collectionName) {
+      return layouts.stream()
+          .filter(layout -> layout.name().equals(collectionName))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new CommandException(
+                      ExitCode.USAGE,
+                      "No collection is named %s; the collections are %s"
+                          .formatted(
+                              collectionName,
+                              layouts.stream().map(CollectionLayout::name).toList())))
+          .oid();
+    }
+  }
+
+  @Command(name = "remove", description = "Forget a name's grant, so that the default applies.")
+  static final class RemoveGrant extends PolicyCommand {
+    @Parameters(paramLabel = "NAME", description = "The certificate's common name.")
+    private String name;
+
+    @Override
+    AccessPolicy runCommand(PolicyEditor editor) {
+      if (!editor.readPolicy().grants().containsKey(name)) {
+        throw new CommandException(ExitCode.USAGE, name + " has no grant");
+      }
+      return editor.updatePolicy(policy -> policy.withGrant(name, null));
+    }
+  }
+
+  @Command(name = "default", description = "Set the access of the names without a grant.")
+  static final class SetDefault extends PolicyCommand {
+    @Option(
+        names = "--role",
+        required = true,
+        paramLabel = "read|write",
+        description = "A new database has write.")
+    private Access access;
+
+    @Override
+    AccessPolicy runCommand(PolicyEditor editor) {
+      return editor.updatePolicy(policy -> policy.withOthersReadOnly(access == Access.READ));
+    }
+  }
+
+  @Command(name = "list", description = "Show the grants and the revoked certificates.")
+  static final class ListPolicy extends PolicyCommand {
+    @Override
+    AccessPolicy runCommand(PolicyEditor editor) {
+      return editor.readPolicy();
+    }
+  }
+
+  @Command(
+      name = "reset",
+      description = "Delete all grants and revocations, also if their record is damaged.")
+  static final class ResetPolicy extends PolicyCommand {
+    @Option(
+        names = "--accept-revoked-certificates",
+        required = true,
+        description = "Confirms that revoked certificates become valid again.")
+    boolean confirmed;
+
+    @Override
+    AccessPolicy runCommand(PolicyEditor editor) {
+      editor.resetPolicy();
+      return AccessPolicy.EMPTY;
+    }
+  }
+}

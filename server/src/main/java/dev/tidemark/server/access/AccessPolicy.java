@@ -1,0 +1,102 @@
+package dev.tidemark.server.access;
+
+import dev.tidemark.server.command.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may write what, and which certificates are revoked. It is stored as JSON in the object {@link
+ * dev.tidemark.protocol.Limits#ACCESS_POLICY_OID}. A name is a certificate's common name.
+ *
+ * @param othersReadOnly whether a name without a grant may write nothing, instead of everything
+ * @param revokedKeys the certificate's name for each revoked {@link
+ *     dev.tidemark.transport.tls.Revocations#computeKeyId key ID}
+ */
+public record AccessPolicy(
+    int version,
+    boolean othersReadOnly,
+    Map<String, Grant> grants,
+    Set<String> revokedNames,
+    Map<String, String> revokedKeys) {
+  private static final int VERSION = 1;
+
+  public static final AccessPolicy EMPTY =
+      new AccessPolicy(VERSION, false, Map.of(), Set.of(), Map.of());
+
+  /** {@code name} is only for display. {@code oid} is that of the collection's definitions. */
+  public record GrantedCollection(String name, long oid) {}
+
+  /** What one name may write: everything, or the members of {@code collections}. */
+  public record Grant(boolean unrestricted, List<GrantedCollection> collections) {
+    public static final Grant EVERYTHING = new Grant(true, List.of());
+    public static final Grant NOTHING = new Grant(false, List.of());
+
+    public Grant {
+      collections = List.copyOf(collections);
+    }
+
+    public boolean containsCollection(long oid) {
+      return collections.stream().anyMatch(collection -> collection.oid() == oid);
+    }
+  }
+
+  public AccessPolicy {
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "The access policy has version %s; this release reads %s".formatted(version, VERSION));
+    }
+    grants = new TreeMap<>(grants);
+    revokedNames = new TreeSet<>(revokedNames);
+    revokedKeys = new TreeMap<>(revokedKeys);
+  }
+
+  /** Decodes the data of the policy's object, which is null if that is absent. */
+  public static AccessPolicy decode(byte @Nullable [] data) {
+    return data == null ? EMPTY : Json.decode(data, AccessPolicy.class);
+  }
+
+  public byte[] encode() {
+    return Json.encode(this);
+  }
+
+  /** The empty name is that of the primary's own commits, and of every client without TLS. */
+  public Grant resolveGrant(String name) {
+    return grants.getOrDefault(
+        name, othersReadOnly && !name.isEmpty() ? Grant.NOTHING : Grant.EVERYTHING);
+  }
+
+  /** Removes the grant of {@code name} if {@code grant} is null. */
+  public AccessPolicy withGrant(String name, @Nullable Grant grant) {
+    return copyAndChange(copy -> copy.grants.compute(name, (_, _) -> grant));
+  }
+
+  public AccessPolicy withOthersReadOnly(boolean readOnly) {
+    return new AccessPolicy(version, readOnly, grants, revokedNames, revokedKeys);
+  }
+
+  public AccessPolicy withRevokedName(String name, boolean revoked) {
+    return copyAndChange(
+        copy -> {
+          if (revoked) {
+            copy.revokedNames.add(name);
+          } else {
+            copy.revokedNames.remove(name);
+          }
+        });
+  }
+
+  public AccessPolicy withRevokedKey(String keyId, String name, boolean revoked) {
+    return copyAndChange(copy -> copy.revokedKeys.compute(keyId, (_, _) -> revoked ? name : null));
+  }
+
+  private AccessPolicy copyAndChange(Consumer<AccessPolicy> change) {
+    AccessPolicy copy = withOthersReadOnly(othersReadOnly);
+    change.accept(copy);
+    return copy;
+  }
+}
