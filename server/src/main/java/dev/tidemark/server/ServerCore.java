@@ -367,7 +367,7 @@ public final class ServerCore {
           && environment.log().isVerified()
           && barriers.isOpenRound(nonce)) {
         stateMachine.checkReplayIsComplete();
-        barriers.complete(nonce, getState().getLastTid());
+        counters.roundDelays.recordDelay(barriers.complete(nonce, getState().getLastTid()));
         confirmed = true;
       }
     }

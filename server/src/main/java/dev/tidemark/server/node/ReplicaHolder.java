@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.server.job.JobThrottle;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -300,6 +301,20 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
           if (canHoldLog() && !isNonMemberServer(request.memberId())) {
             logHolds.replaceHold(request);
           }
+          return new byte[0];
+        });
+    commands.register(
+        JobThrottle.COMMAND,
+        Role.READ,
+        body -> {
+          long byteCount = Json.decode(body, Long.class);
+          if (byteCount < 0 || byteCount > JobThrottle.MAX_COMMAND_BYTES) {
+            throw new ControlException(
+                ErrorCode.INVALID_REQUEST,
+                "byteCount is %s; it must be from 0 to %s"
+                    .formatted(byteCount, JobThrottle.MAX_COMMAND_BYTES));
+          }
+          replica.getJobThrottle().acquireBytes(byteCount);
           return new byte[0];
         });
     commands.register(

@@ -1,5 +1,6 @@
 package dev.tidemark.server.replica;
 
+import dev.tidemark.server.job.JobThrottle;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.io.Disk;
@@ -49,6 +50,7 @@ public final class Replica implements AutoCloseable {
   private final ObjectStore mirroredStore;
   private final ChangeLog changeLog;
   private final ServerCore core;
+  private final JobThrottle jobThrottle;
 
   /** Opens the state at its checkpoint and starts the core. */
   public Replica(NodeResources node) throws IOException {
@@ -112,6 +114,7 @@ public final class Replica implements AutoCloseable {
       core = new ServerCore(config.createServerSettings(), environment, checkpoint, formatGate);
       resources.add(() -> core.close().join());
       core.start();
+      jobThrottle = new JobThrottle(core.getCounters(), System::nanoTime);
       resources
           .add(
               new Scrubber(
@@ -160,6 +163,10 @@ public final class Replica implements AutoCloseable {
 
   public ChangeLog getChangeLog() {
     return changeLog;
+  }
+
+  public JobThrottle getJobThrottle() {
+    return jobThrottle;
   }
 
   public ServerCore getCore() {

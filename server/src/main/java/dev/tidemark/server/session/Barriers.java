@@ -32,6 +32,9 @@ public final class Barriers {
   /** The default lease. A server whose rounds take longer can grant no client a valid one. */
   private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** The fastest round rises by this fraction a round, so that it follows a more distant primary. */
+  private static final int MIN_ROUND_DRIFT_DIVISOR = 256;
+
   private record OpenRound(long round, long startNanos) {}
 
   /** Rounds up to {@code round} are complete, and covered by the commits up to {@code tid}. */
@@ -50,6 +53,7 @@ public final class Barriers {
   private long lastStartNanos;
   private long waitingSinceNanos;
   private long lastProposalNanos;
+  private long minRoundNanos = MAX_ROUND_NANOS;
   private volatile long lastApplyNanos;
   private boolean startScheduled;
   private boolean deposed;
@@ -84,13 +88,21 @@ public final class Barriers {
     return round > confirmation.round() && round <= startedRound;
   }
 
-  /** Completes the open round whose nonce was applied, and all earlier ones. */
-  public synchronized void complete(long nonce, long lastTid) {
+  /**
+   * Completes the open round whose nonce was applied, and all earlier ones. Returns by how many
+   * nanoseconds the oldest of them was slower than the fastest recent round.
+   */
+  public synchronized long complete(long nonce, long lastTid) {
     confirmation = new Confirmation(nonce - nonceBase, lastTid);
     waitingSinceNanos = scheduler.getNanos();
+    long roundNanos = 0;
     while (!openRounds.isEmpty() && openRounds.getFirst().round() <= confirmation.round()) {
-      openRounds.removeFirst();
+      roundNanos = Math.max(roundNanos, waitingSinceNanos - openRounds.removeFirst().startNanos());
     }
+    if (roundNanos > 0) {
+      minRoundNanos = Math.min(roundNanos, minRoundNanos + minRoundNanos / MIN_ROUND_DRIFT_DIVISOR);
+    }
+    return Math.max(0, roundNanos - minRoundNanos);
   }
 
   Confirmation getConfirmation() {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
@@ -335,12 +336,17 @@ final class LoadQueue {
   private void readDisk(Request request, long oid) {
     diskReadCount++;
     context.counters().diskLoads.increment();
+    Scheduler scheduler = connection.getScheduler();
+    long startNanos = scheduler.getNanos();
     reads
         .objects()
         .submitRead(
             ObjectStore.MAX_RESIDENT_BYTES,
             () -> readBlocking(request, oid),
-            result -> completeDiskRead(request, oid, result));
+            result -> {
+              context.counters().diskLoadDelays.recordDelay(scheduler.getNanos() - startNanos);
+              completeDiskRead(request, oid, result);
+            });
   }
 
   private DiskResult readBlocking(Request request, long oid) {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import java.time.Duration;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -18,6 +19,12 @@ public final class ServerCounters {
   public final LongAdder pushedBytes = new LongAdder();
   public final LongAdder droppedPushes = new LongAdder();
   public final AdmissionStatistics admission = new AdmissionStatistics();
+
+  /** Lease rounds, by their time beyond the fastest recent one. 99% of edits should take 20 ms. */
+  public final DelayCounter roundDelays = new DelayCounter(Duration.ofMillis(8));
+
+  /** Loads of single objects that wait for the disk. 99% of renders should take 5 ms. */
+  public final DelayCounter diskLoadDelays = new DelayCounter(Duration.ofMillis(3));
 
   // The state after the latest ranking of popular objects.
   public volatile long popularObjectCount;
