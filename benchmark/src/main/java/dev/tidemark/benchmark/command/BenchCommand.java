@@ -9,6 +9,7 @@ import dev.tidemark.benchmark.scenario.BatchCommand;
 import dev.tidemark.benchmark.scenario.ContentionCommand;
 import dev.tidemark.benchmark.scenario.FailoverCommand;
 import dev.tidemark.benchmark.scenario.HotNodeCommand;
+import dev.tidemark.benchmark.scenario.JobsCommand;
 import dev.tidemark.benchmark.scenario.OverloadCommand;
 import dev.tidemark.benchmark.scenario.RestartStormCommand;
 import dev.tidemark.benchmark.scenario.RollingRestartCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.Spec;
       AbsenceCommand.class,
       SlowClientCommand.class,
       BatchCommand.class,
+      JobsCommand.class,
       OverloadCommand.class
     })
 // Picocli sets the fields.

@@ -1,6 +1,5 @@
 package dev.tidemark.server.node;
 
-import dev.tidemark.server.job.JobThrottle;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
@@ -19,6 +18,7 @@ import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RemoteLogHolds;
 import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.directory.StateDirectory;
+import dev.tidemark.server.job.JobThrottle;
 import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;

@@ -1,6 +1,5 @@
 package dev.tidemark.server.replica;
 
-import dev.tidemark.server.job.JobThrottle;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.io.Disk;
@@ -18,6 +17,7 @@ import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.copy.Scrubber;
 import dev.tidemark.server.directory.StateDirectory;
+import dev.tidemark.server.job.JobThrottle;
 import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.NodeWorkers;

@@ -32,7 +32,9 @@ public final class Barriers {
   /** The default lease. A server whose rounds take longer can grant no client a valid one. */
   private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** The fastest round rises by this fraction a round, so that it follows a more distant primary. */
+  /**
+   * The fastest round rises by this fraction a round, so that it follows a more distant primary.
+   */
   private static final int MIN_ROUND_DRIFT_DIVISOR = 256;
 
   private record OpenRound(long round, long startNanos) {}

@@ -1,7 +1,7 @@
 package dev.tidemark.server.state;
 
-import java.time.Duration;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Totals since the server started. Thread-safe. */
