@@ -7,14 +7,20 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.session.ClientStatus;
+import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthy whether there is a primary and every member serves and is not degraded
  * @param primary the primary's address, or null if none answered
+ * @param criticalSites the sites without whose voters there is no majority
  */
 record ClusterStatus(
     boolean healthy,
@@ -32,6 +39,7 @@ record ClusterStatus(
     long lastTid,
     int formatLevel,
     List<Server> servers,
+    List<String> criticalSites,
     List<Client> clients) {
   /**
    * One server's row.
@@ -39,12 +47,15 @@ record ClusterStatus(
    * @param role primary, standby, replica, removed or unreachable
    * @param memberId null for an unreachable address that no member has
    * @param lagEntries how many log entries it has applied fewer than the most advanced server
+   * @param lag the primary's last measurement, if it takes any
    */
   record Server(
       String address,
       String role,
       @Nullable Integer memberId,
+      String site,
       long lagEntries,
+      @Nullable MemberLag lag,
       @Nullable ServerStatus status,
       @Nullable String error) {}
 
@@ -57,6 +68,7 @@ record ClusterStatus(
   record Client(
       String name,
       String version,
+      String site,
       String address,
       String server,
       long watermark,
@@ -108,9 +120,14 @@ record ClusterStatus(
     List<ServerStatus> statuses = getStatuses(answers);
     ServerStatus newest =
         Collections.max(statuses, Comparator.comparingLong(ServerStatus::appliedIndex));
+    Map<Integer, MemberLag> lagsByMemberId = new HashMap<>();
+    statuses.stream()
+        .filter(status -> status.term() == newest.term())
+        .flatMap(status -> status.memberLags().stream())
+        .forEach(lag -> lagsByMemberId.put(lag.memberId(), lag));
     List<Server> servers =
         answers.stream()
-            .map(answer -> describeServer(answer, newest))
+            .map(answer -> describeServer(answer, newest, lagsByMemberId))
             .sorted(Comparator.comparing(Server::address))
             .toList();
     String primary =
@@ -139,10 +156,30 @@ record ClusterStatus(
                     .reversed())
             .toList();
     return new ClusterStatus(
-        healthy, primary, newest.lastTid(), newest.formatLevel(), servers, clients);
+        healthy,
+        primary,
+        newest.lastTid(),
+        newest.formatLevel(),
+        servers,
+        findCriticalSites(servers, newest.members()),
+        clients);
   }
 
-  private static Server describeServer(Answer answer, ServerStatus newest) {
+  private static List<String> findCriticalSites(List<Server> servers, List<Member> members) {
+    List<Integer> voterIds = members.stream().filter(Member::voter).map(Member::id).toList();
+    Map<String, Set<Integer>> voterIdsBySite = new TreeMap<>();
+    for (Server server : servers) {
+      Integer memberId = server.memberId();
+      if (memberId != null && voterIds.contains(memberId) && !server.site().isEmpty()) {
+        voterIdsBySite.computeIfAbsent(server.site(), _ -> new HashSet<>()).add(memberId);
+      }
+    }
+    voterIdsBySite.values().removeIf(ids -> 2 * ids.size() < voterIds.size());
+    return List.copyOf(voterIdsBySite.keySet());
+  }
+
+  private static Server describeServer(
+      Answer answer, ServerStatus newest, Map<Integer, MemberLag> lagsByMemberId) {
     ServerStatus status = answer.status();
     if (status == null) {
       Integer memberId =
@@ -151,11 +188,20 @@ record ClusterStatus(
               .map(Member::id)
               .findFirst()
               .orElse(null);
+      MemberLag lag = lagsByMemberId.get(memberId);
       return new Server(
-          answer.address(), "unreachable", memberId, 0, null, describeFailure(answer));
+          answer.address(),
+          "unreachable",
+          memberId,
+          lag == null ? "" : lag.site(),
+          0,
+          lag,
+          null,
+          describeFailure(answer));
     }
     if (newest.members().stream().noneMatch(member -> member.id() == status.memberId())) {
-      return new Server(answer.address(), "removed", status.memberId(), 0, status, null);
+      return new Server(
+          answer.address(), "removed", status.memberId(), status.site(), 0, null, status, null);
     }
     boolean voter =
         newest.members().stream()
@@ -168,7 +214,9 @@ record ClusterStatus(
         answer.address(),
         role,
         status.memberId(),
+        status.site(),
         newest.appliedIndex() - status.appliedIndex(),
+        lagsByMemberId.get(status.memberId()),
         status,
         null);
   }
@@ -215,6 +263,7 @@ record ClusterStatus(
                   new Client(
                       client.name(),
                       client.version(),
+                      client.site(),
                       client.address(),
                       server,
                       client.watermark(),

@@ -7,12 +7,14 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.command.Text;
+import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -71,6 +73,10 @@ final class StatusCommand implements Callable<Integer> {
                     .truncatedTo(ChronoUnit.SECONDS),
                 status.formatLevel()));
     sections.add(formatServers(status.servers()));
+    if (status.servers().stream()
+        .anyMatch(server -> !server.site().isEmpty() || server.lag() != null)) {
+      sections.add(formatSites(status));
+    }
     status.servers().stream()
         .flatMap(server -> Stream.ofNullable(server.error()))
         .map(Text::escape)
@@ -132,6 +138,31 @@ final class StatusCommand implements Callable<Integer> {
     return table.toString();
   }
 
+  private static String formatSites(ClusterStatus status) {
+    Table table = new Table("SITE", "ADDRESS", "ROLE", "LAG (COMMITS)", "LAG (TIME)");
+    for (ClusterStatus.Server server :
+        status.servers().stream()
+            .sorted(Comparator.comparing(ClusterStatus.Server::site))
+            .toList()) {
+      MemberLag lag = server.lag();
+      Long lagMillis = lag == null ? null : lag.lagMillis();
+      table.addRow(
+          server.site().isEmpty() ? null : server.site(),
+          server.address(),
+          server.role(),
+          lag == null ? null : lag.lagCommits(),
+          lagMillis == null ? null : Units.formatDuration(Duration.ofMillis(lagMillis)));
+    }
+    StringBuilder text = new StringBuilder(table.toString());
+    for (String site : status.criticalSites()) {
+      text.append("\nSite ")
+          .append(Text.escape(site))
+          .append(
+              " holds a majority or half of the voters. Its loss stops the cluster until 'tidemark member recover'.");
+    }
+    return text.toString();
+  }
+
   private static String describeState(ServerStatus status) {
     if (status.draining()) {
       return "draining";
@@ -149,11 +180,19 @@ final class StatusCommand implements Callable<Integer> {
     int rowCount = allClients ? clients.size() : Math.min(clients.size(), DEFAULT_CLIENT_ROWS);
     Table table =
         new Table(
-            "CLIENT", "ADDRESS", "SERVER", "LAG", "OLDEST SNAPSHOT", "SNAPSHOT AGE", "VERSION");
+            "CLIENT",
+            "ADDRESS",
+            "SITE",
+            "SERVER",
+            "LAG",
+            "OLDEST SNAPSHOT",
+            "SNAPSHOT AGE",
+            "VERSION");
     for (ClusterStatus.Client client : clients.subList(0, rowCount)) {
       table.addRow(
           client.name(),
           client.address(),
+          client.site().isEmpty() ? null : client.site(),
           client.server(),
           Units.formatDuration(Duration.ofMillis(client.lagMillis())),
           client.oldestSnapshotTid(),

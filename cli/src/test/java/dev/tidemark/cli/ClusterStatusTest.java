@@ -7,6 +7,7 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.status.ServerStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,7 @@ class ClusterStatusTest {
   private static final ServerStatus DEGRADED =
       new ServerStatus(
           0,
+          "",
           new UUID(1, 1),
           "0.4.0",
           3,
@@ -30,13 +32,16 @@ class ClusterStatusTest {
           1,
           1,
           1,
+          1,
           0,
           0,
           0,
           0,
           0,
           0,
-          List.of(MEMBER));
+          List.of(MEMBER),
+          Map.of(),
+          List.of());
 
   @Test
   void degradedServerMakesTheClusterUnhealthy() {

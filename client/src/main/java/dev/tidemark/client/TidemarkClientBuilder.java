@@ -12,6 +12,7 @@ import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.session.SessionOptions;
+import dev.tidemark.protocol.SiteNames;
 import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.socket.InlineScheduler;
 import dev.tidemark.transport.socket.SocketTransport;
@@ -37,6 +38,7 @@ public final class TidemarkClientBuilder {
   private boolean inMemoryCache;
   private long cacheSizeBytes = 4L << 30;
   private String name = "pid-" + ProcessHandle.current().pid();
+  private String site = "";
   private Isolation isolation = Isolation.SNAPSHOT;
   private Priority priority = Priority.NORMAL;
   private Duration lease = Duration.ofSeconds(3);
@@ -153,6 +155,15 @@ public final class TidemarkClientBuilder {
     return this;
   }
 
+  /**
+   * Names the client's data center. It prefers the servers with the same {@code site}, and the
+   * primary moves to the site with the most clients. Default: none.
+   */
+  public TidemarkClientBuilder site(String siteName) {
+    site = SiteNames.parseName(siteName);
+    return this;
+  }
+
   /** Sets the default isolation. Default: {@link Isolation#SNAPSHOT}. */
   public TidemarkClientBuilder isolation(Isolation defaultIsolation) {
     isolation = defaultIsolation;
@@ -219,6 +230,7 @@ public final class TidemarkClientBuilder {
     SessionOptions sessionOptions =
         new SessionOptions(
             name,
+            site,
             servers,
             Objects.requireNonNullElse(discoverServers, servers.size() > 1),
             lease,

@@ -41,6 +41,10 @@ public final class Cluster implements AutoCloseable {
             .inMemoryCache()
             .cacheSizeBytes(CACHE_BYTES)
             .connect();
+    if (!options.getSite().isEmpty()) {
+      preferredIndex =
+          Math.max(0, options.getServers().indexOf(client.getStatistics().serverAddress()));
+    }
   }
 
   /** Returns a builder with the addresses, certificates and timeout of {@code options}. */
@@ -48,6 +52,7 @@ public final class Cluster implements AutoCloseable {
     TidemarkClientBuilder builder =
         TidemarkClient.builder()
             .servers(options.getServerList().formatText())
+            .site(options.getSite())
             .unavailableTimeout(options.getTimeout());
     Path certificates = options.getCertificates();
     return certificates == null ? builder : builder.certificates(certificates);

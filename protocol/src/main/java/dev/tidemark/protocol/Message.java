@@ -40,12 +40,14 @@ public sealed interface Message {
    * Opens a client session. Only pings may precede the {@link Welcome}.
    *
    * @param position how far the client's cache is valid, or null if it has none
+   * @param site the client's {@link SiteNames site}
    * @param productVersion the client's release. Tagged
    */
-  record Hello(String clientName, @Nullable HistoryPosition position, String productVersion)
+  record Hello(
+      String clientName, @Nullable HistoryPosition position, String site, String productVersion)
       implements Message {
     public Hello(String clientName, @Nullable HistoryPosition position) {
-      this(clientName, position, ProductVersion.CURRENT);
+      this(clientName, position, "", ProductVersion.CURRENT);
     }
   }
 
@@ -64,6 +66,7 @@ public sealed interface Message {
    *
    * @param serverAddresses the client addresses of the current members
    * @param retiredServers the servers that forced recoveries have replaced with this cluster
+   * @param senderSite the sender's {@link SiteNames site}
    * @param senderIndex the sender's index in {@code serverAddresses}, or {@link #NO_INDEX}. Tagged
    */
   record Identity(
@@ -71,12 +74,13 @@ public sealed interface Message {
       boolean standalone,
       List<String> serverAddresses,
       List<RetiredServer> retiredServers,
+      String senderSite,
       int senderIndex)
       implements Message {
     public static final int NO_INDEX = -1;
 
     public Identity(ClusterIdentity cluster, boolean standalone, List<String> serverAddresses) {
-      this(cluster, standalone, serverAddresses, List.of(), NO_INDEX);
+      this(cluster, standalone, serverAddresses, List.of(), "", NO_INDEX);
     }
 
     public boolean hasRetired(UUID clusterId) {

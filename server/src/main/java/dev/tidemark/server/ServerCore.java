@@ -48,6 +48,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -319,6 +320,13 @@ public final class ServerCore {
 
   public int getClientCount() {
     return sessionContext.clientCount().get();
+  }
+
+  /** Returns the numbers of the connected clients that have a site label. */
+  public Map<String, Long> countClientsBySite() {
+    return groups.stream()
+        .flatMap(group -> group.getClientCountsBySite().entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
   }
 
   public CompletableFuture<List<ClientStatus>> getClients() {

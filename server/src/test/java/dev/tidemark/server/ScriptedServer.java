@@ -170,7 +170,8 @@ final class ScriptedServer {
         defaults.minFreeBytes(),
         changeTailBytes,
         defaults.maxInlineCommitBytes(),
-        heapBytes);
+        heapBytes,
+        "");
   }
 
   /** Returns another server that starts from this one's state, which must have no commits. */

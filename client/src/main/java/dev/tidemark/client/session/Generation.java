@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The period between two discards of the cache. A transaction belongs to one generation and fails
- * when it ends. Ended on the session's scheduler; read by any thread.
+ * The period until the cache is discarded or the cluster is replaced. A transaction belongs to one
+ * generation and fails when it ends. Ended on the session's scheduler; read by any thread.
  */
 public final class Generation {
   private static final int MAX_LEAF_BUDGETS = 4096;

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.protocol.ProductVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,11 @@ final class Handshake {
   }
 
   Hello createHello() {
-    return new Hello(session.options.name(), watermark.prepareHandshake());
+    return new Hello(
+        session.options.name(),
+        watermark.prepareHandshake(),
+        session.options.site(),
+        ProductVersion.CURRENT);
   }
 
   /** Returns whether the stream on {@code link} may follow. If not, it has closed the link. */
@@ -41,17 +46,26 @@ final class Handshake {
     session.pins.setMaxAge(welcome.maxSnapshotAgeMillis());
     ClusterIdentity previousCluster = watermark.getGeneration().findCluster();
     HistoryPosition own = watermark.getPosition();
+    boolean resumed = welcome.verdict() == Verdict.RESUME;
+    if (resumed && !welcome.position().equals(own)) {
+      throw new ProtocolViolation(
+          String.format("the stream resumes at %s, not %s", welcome.position(), own));
+    }
     if (previousCluster != null && !previousCluster.equals(cluster)) {
       String message =
           "The database was restored or recovered: %s has replaced %s"
               .formatted(cluster.formatName(), previousCluster.formatName());
-      LOG.warn("Client {} discards its cache. {}", session.options.name(), message);
-      watermark.reset(cluster, welcome.position(), () -> new HistoryDivergedException(message));
-    } else if (welcome.verdict() == Verdict.RESUME) {
-      if (!welcome.position().equals(own)) {
-        throw new ProtocolViolation(
-            String.format("the stream resumes at %s, not %s", welcome.position(), own));
+      LOG.warn(
+          "Client {} {} its cache. {}",
+          session.options.name(),
+          resumed ? "keeps" : "discards",
+          message);
+      if (resumed) {
+        watermark.followCluster(cluster, () -> new HistoryDivergedException(message));
+      } else {
+        watermark.reset(cluster, welcome.position(), () -> new HistoryDivergedException(message));
       }
+    } else if (resumed) {
       watermark.getGeneration().bindCluster(cluster);
     } else if (welcome.verdict() == Verdict.DIVERGED && session.getVerification() != null) {
       String message =

@@ -105,6 +105,7 @@ public final class LinkManager {
   void acceptWelcome(Link link, Welcome welcome) {
     if (handshake.acceptWelcome(link, welcome)) {
       servers.addMembers(link.address, welcome.identity().serverAddresses());
+      servers.recordSite(link.address, welcome.identity());
       state = new CatchingUp(link);
     }
   }
@@ -250,6 +251,7 @@ public final class LinkManager {
 
   private void connectAfterSurvey(ClusterTally tally) {
     state = new Disconnected();
+    tally.getAnswers().forEach(servers::recordSite);
     if (binding.acceptSurvey(tally)) {
       openLink();
     } else {

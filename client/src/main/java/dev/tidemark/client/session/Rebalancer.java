@@ -2,6 +2,7 @@ package dev.tidemark.client.session;
 
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.transport.Connection;
@@ -196,13 +197,17 @@ final class Rebalancer {
       for (String address : servers.listDueMeasurements(session.getNanos())) {
         roundTripProbes.add(
             new RoundTripProbe(
-                address, session, connector, nanos -> recordRoundTrip(address, nanos)));
+                address,
+                session,
+                connector,
+                (server, nanos) -> recordRoundTrip(address, server, nanos)));
       }
     }
     probePreferredServer();
   }
 
-  private void recordRoundTrip(String address, long roundTripNanos) {
+  private void recordRoundTrip(String address, Identity server, long roundTripNanos) {
+    servers.recordSite(address, server);
     servers.recordRoundTrip(address, roundTripNanos, session.getNanos());
     if (servers.needsSecondMeasurement()
         && roundTripProbes.stream().allMatch(RoundTripProbe::hasEnded)) {

@@ -7,7 +7,7 @@ import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.Connector;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Measures the round trip to one server, on a connection of its own. It takes the minimum of
@@ -23,7 +23,7 @@ final class RoundTripProbe implements ConnectionHandler {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final Session session;
-  private final LongConsumer resultHandler;
+  private final ObjLongConsumer<Identity> resultHandler;
   private final Connection connection;
   private long sendNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
@@ -31,7 +31,11 @@ final class RoundTripProbe implements ConnectionHandler {
   private boolean ended;
 
   /** Starts to measure. {@code resultHandler} is not called if a sample fails. */
-  RoundTripProbe(String address, Session session, Connector connector, LongConsumer resultHandler) {
+  RoundTripProbe(
+      String address,
+      Session session,
+      Connector connector,
+      ObjLongConsumer<Identity> resultHandler) {
     this.session = session;
     this.resultHandler = resultHandler;
     connection = connector.connect(address, session.scheduler, this);
@@ -50,7 +54,7 @@ final class RoundTripProbe implements ConnectionHandler {
 
   @Override
   public void onMessage(long requestId, Message message) {
-    if (ended || !(message instanceof Identity)) {
+    if (ended || !(message instanceof Identity identity)) {
       cancel();
       return;
     }
@@ -59,7 +63,7 @@ final class RoundTripProbe implements ConnectionHandler {
       session.schedule(SAMPLE_INTERVAL_NANOS, this::sendSample);
     } else {
       cancel();
-      resultHandler.accept(minRoundTripNanos);
+      resultHandler.accept(identity, minRoundTripNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.protocol.Message.Identity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the server for each connection attempt, and the delay before it. Each client ranks the
- * near servers before the far ones, and otherwise in a random order of its own, which spreads
- * clients evenly. Every round tries each server once in that order. Confined to the session's
- * scheduler.
+ * servers of its own site first, then the near servers before the far ones, and otherwise in a
+ * random order of its own, which spreads clients evenly. Every round tries each server once in that
+ * order. Confined to the session's scheduler.
  */
 final class ServerSelector {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -40,6 +41,7 @@ final class ServerSelector {
   private final RandomGenerator random;
   private final List<String> untried = new ArrayList<>();
 
+  private final Map<String, String> sitesByAddress = new HashMap<>();
   private final Map<String, Measurement> measurements = new HashMap<>();
 
   /** In this client's random order. */
@@ -79,10 +81,13 @@ final class ServerSelector {
       return null;
     }
     List<String> candidates =
-        listByPreference().stream()
-            .takeWhile(candidate -> !candidate.equals(address))
-            .filter(candidate -> measurements.containsKey(candidate) && !appearsFar(candidate))
-            .toList();
+        new ArrayList<>(
+            listByPreference().stream()
+                .takeWhile(candidate -> !candidate.equals(address))
+                .filter(candidate -> measurements.containsKey(candidate) && !appearsFar(candidate))
+                .toList());
+    int minSiteRank = candidates.stream().mapToInt(this::getSiteRank).min().orElse(0);
+    candidates.removeIf(candidate -> getSiteRank(candidate) > minSiteRank);
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }
 
@@ -124,6 +129,12 @@ final class ServerSelector {
     }
   }
 
+  void recordSite(String address, Identity server) {
+    if (addresses.contains(address)) {
+      sitesByAddress.put(address, server.senderSite());
+    }
+  }
+
   /** Returns 0 within a round, and a growing, jittered delay between rounds. */
   long computeDelayNanos() {
     if (!untried.isEmpty()) {
@@ -156,6 +167,7 @@ final class ServerSelector {
   private void rankAddresses(List<String> current) {
     addresses.retainAll(current);
     measurements.keySet().retainAll(current);
+    sitesByAddress.keySet().retainAll(current);
     for (String address : current) {
       if (!addresses.contains(address)) {
         addresses.add(random.nextInt(addresses.size() + 1), address);
@@ -168,7 +180,18 @@ final class ServerSelector {
   }
 
   private List<String> listByPreference() {
-    return addresses.stream().sorted(Comparator.comparingLong(this::getFarNanos)).toList();
+    return addresses.stream()
+        .sorted(Comparator.comparingInt(this::getSiteRank).thenComparingLong(this::getFarNanos))
+        .toList();
+  }
+
+  /** Returns 0 for the client's own site, 2 for another, and 1 if a label is unknown. */
+  private int getSiteRank(String address) {
+    String site = sitesByAddress.getOrDefault(address, "");
+    if (site.isEmpty() || options.site().isEmpty()) {
+      return 1;
+    }
+    return site.equals(options.site()) ? 0 : 2;
   }
 
   /** Returns the round trip to a far server, and 0 for a near or an unmeasured one. */
@@ -182,7 +205,11 @@ final class ServerSelector {
   private boolean appearsFar(String address) {
     Measurement measurement = measurements.get(address);
     long minNanos =
-        measurements.values().stream().mapToLong(Measurement::getRoundTripNanos).min().orElse(0);
+        measurements.entrySet().stream()
+            .filter(entry -> getSiteRank(entry.getKey()) == getSiteRank(address))
+            .mapToLong(entry -> entry.getValue().getRoundTripNanos())
+            .min()
+            .orElse(0);
     return measurement != null
         && measurement.getRoundTripNanos() > minNanos + minNanos / 2 + NEAR_MARGIN_NANOS;
   }

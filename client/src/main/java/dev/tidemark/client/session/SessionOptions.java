@@ -10,6 +10,7 @@ import java.util.List;
  */
 public record SessionOptions(
     String name,
+    String site,
     List<String> servers,
     boolean discoverServers,
     Duration lease,

@@ -117,10 +117,23 @@ public final class Watermark {
     }
     generation.end(transactionFailure);
     cache.clear();
-    recent.clear();
     if (position != null) {
       moveTo(position);
     }
+    startGeneration(cluster);
+  }
+
+  /**
+   * Keeps the cache for {@code successor}, whose history contains the watermark. The generation
+   * still ends: its OIDs and commits in flight may be lost with the old cluster.
+   */
+  void followCluster(ClusterIdentity successor, Supplier<TidemarkException> transactionFailure) {
+    generation.end(transactionFailure);
+    startGeneration(successor);
+  }
+
+  private void startGeneration(@Nullable ClusterIdentity cluster) {
+    recent.clear();
     Generation next = new Generation(generation.getNumber() + 1);
     if (cluster != null) {
       next.bindCluster(cluster);

@@ -92,7 +92,7 @@ class ClusterBindingTest extends ScriptedSession {
     cacheVersion(X, 5);
     breakConnection();
     List<RetiredServer> retired = List.of(new RetiredServer(DATABASE, "a:1"));
-    pushWelcome(new Identity(RESTORED.cluster(), true, List.of(), retired, Identity.NO_INDEX));
+    pushWelcome(new Identity(RESTORED.cluster(), true, List.of(), retired, "", Identity.NO_INDEX));
     server.answerLastPing();
 
     assertThat(core.getClusterIdentity()).isEqualTo(RESTORED.cluster());

@@ -90,6 +90,7 @@ public abstract class ScriptedSession {
     SessionOptions options =
         new SessionOptions(
             "test",
+            "",
             List.of("a:1", "b:1"),
             true,
             getLease(),

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.protocol.RetiredServer;
+import dev.tidemark.protocol.SiteNames;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,6 +33,7 @@ final class IdentityCodec {
     identity
         .retiredServers()
         .forEach(server -> out.putUuid(server.clusterId()).putString(server.clientAddress()));
+    out.putString(identity.senderSite());
   }
 
   static Identity decode(FieldReader in) {
@@ -44,7 +46,16 @@ final class IdentityCodec {
         Stream.generate(() -> new RetiredServer(in.getUuid(), in.getString()))
             .limit(in.getCount(MIN_RETIRED_SERVER_BYTES, MAX_SERVER_ADDRESSES))
             .toList(),
+        decodeSite(in),
         Identity.NO_INDEX);
+  }
+
+  static String decodeSite(FieldReader in) {
+    String site = in.getString();
+    if (!SiteNames.isValidName(site)) {
+      throw new MalformedFrameException("Invalid site name of " + site.length() + " characters");
+    }
+    return site;
   }
 
   private static List<Ancestor> decodeAncestors(FieldReader in) {

@@ -97,6 +97,7 @@ final class MessageDecoder {
           new Hello(
               in.getString(),
               in.getBoolean() ? in.getPosition() : null,
+              IdentityCodec.decodeSite(in),
               TaggedFields.read(in).getString(Tag.PRODUCT_VERSION));
       case CONTROL_HELLO -> new ControlHello(in.getString(), in.getNullableUuid());
       case WELCOME ->
@@ -209,6 +210,7 @@ final class MessageDecoder {
         identity.standalone(),
         identity.serverAddresses(),
         identity.retiredServers(),
+        identity.senderSite(),
         (int) TaggedFields.read(in).getLong(Tag.SENDER_INDEX, Identity.NO_INDEX));
   }
 

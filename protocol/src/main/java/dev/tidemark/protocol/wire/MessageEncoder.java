@@ -245,6 +245,7 @@ final class MessageEncoder {
     if (position != null) {
       out.putPosition(position);
     }
+    out.putString(hello.site());
     TaggedFields.putString(out, Tag.PRODUCT_VERSION, hello.productVersion());
   }
 

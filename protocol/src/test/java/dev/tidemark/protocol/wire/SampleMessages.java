@@ -88,6 +88,7 @@ public final class SampleMessages {
     return List.of(
         new Hello("cliënt", position),
         new Hello("", null),
+        new Hello("site", null, "north", "0.4.0"),
         new ControlHello("operator", null),
         new ControlHello("operator", epochId),
         new Message.Identify(),
@@ -166,6 +167,7 @@ public final class SampleMessages {
             false,
             List.of("a:1"),
             List.of(new RetiredServer(new UUID(3, 4), "b:1")),
+            "north",
             0),
         new Barrier(1, 2, 3, 4, 5, 6, 7, 8),
         new BarrierProposed(7),

@@ -7,6 +7,7 @@ import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
 import dev.tidemark.replication.microraft.store.LogEnvironment;
+import dev.tidemark.replication.microraft.store.LogFork;
 import dev.tidemark.replication.microraft.store.LogReader;
 import dev.tidemark.replication.microraft.store.MembershipRecord;
 import dev.tidemark.replication.microraft.store.StateFile.DiskStatus;
@@ -102,6 +103,16 @@ public final class OfflineLog implements AutoCloseable {
         nextIndex = batch.getLastIndex() + 1;
       }
     }
+  }
+
+  /** Writes a {@link LogFork} of this log, with the directory and members of {@code target}. */
+  public void writeFork(LogSettings target) throws IOException {
+    writeFork(
+        target, LogEnvironment.createSystem(MicroRaftLog.getDefaultMarkerDirectory(), target));
+  }
+
+  public void writeFork(LogSettings target, LogEnvironment environment) throws IOException {
+    LogFork.writeFork(log, checkpoint, target, environment);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.server.command;
 
+import dev.tidemark.protocol.SiteNames;
 import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.tls.TlsCredentials;
@@ -37,6 +38,13 @@ public final class ConnectionOptions {
       description = "Timeout of each request. Default: 10s.")
   private Duration timeout;
 
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      defaultValue = "${env:TIDEMARK_SITE:-}",
+      description = "The site whose servers to prefer. Default: TIDEMARK_SITE, or none.")
+  private String site;
+
   private final ClusterChooser chooser = new ClusterChooser();
 
   /** Returns the validated addresses. */
@@ -49,6 +57,15 @@ public final class ConnectionOptions {
       return ServerList.parseText(servers);
     } catch (IllegalArgumentException invalid) {
       throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);
+    }
+  }
+
+  /** Returns the validated site name, which may be empty. */
+  public String getSite() {
+    try {
+      return SiteNames.parseName(site);
+    } catch (IllegalArgumentException invalid) {
+      throw new CommandException(ExitCode.USAGE, "--site: " + invalid.getMessage(), invalid);
     }
   }
 

@@ -43,11 +43,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.random.RandomGenerator;
 
 /**
  * The primary for one term: it decides every {@link PrimaryRequest}. It is ready once its own epoch
@@ -127,11 +125,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
         new UploadReclaimer(collectionContext, context.settings().maxSnapshotAge());
     this.lastTickNanos = scheduler.getNanos();
     this.horizonPolicy = new HorizonPolicy(context.settings(), lastTickNanos);
-    RandomGenerator random = context.environment().random();
-    proposer.proposeEpoch(
-        new UUID(random.nextLong(), random.nextLong()),
-        context.state().get().getRestoredTid(),
-        whenApplied(() -> start(onReady), _ -> {}));
+    new TermStarter(context, proposer, () -> start(onReady)).startTerm();
   }
 
   long getTerm() {
@@ -193,7 +187,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   private void start(Runnable onReady) {
     ReplicatedState state = context.state().get();
-    proposer.continueAfter(state.getLastTid());
+    proposer.continueAfter(state);
 
     oidIssuer.startAt(state.getNextOid());
     conflictIndex.startAfter(state.getLastTid());

@@ -94,7 +94,6 @@ final class Proposer {
   private final Scheduler scheduler;
   private final ClusterClock clock;
   private final int maxInlineBytes;
-  private final TidResidue residue;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final ProposalQueue<QueuedCommit> commits;
   private final EntryPacer pacer;
@@ -106,6 +105,7 @@ final class Proposer {
   private @Nullable StagedCommit staged;
   private long bytesInFlight;
   private long nextSequence;
+  private TidResidue residue;
   private long lastAssignedTid;
   private boolean flushScheduled;
   private boolean pollScheduled;
@@ -134,14 +134,16 @@ final class Proposer {
   }
 
   /** Proposes the commands that precede all others of this term. */
-  void proposeEpoch(UUID epochId, long restoredTid, Completion completion) {
-    enqueue(() -> new Command.StartEpoch(assignTid(), epochId, restoredTid), null);
+  void proposeEpoch(UUID epochId, ReplicatedState state, Completion completion) {
+    continueAfter(state);
+    enqueue(() -> new Command.StartEpoch(assignTid(), epochId, state.getRestoredTid()), null);
     propose(new Command.RaiseFormatLevel(FormatLevels.MIN), completion);
   }
 
-  /** Sets the TID that commits must exceed, which is known once the epoch is applied. */
-  void continueAfter(long epochTid) {
-    lastAssignedTid = epochTid;
+  /** Takes the last TID and the residue, which are final once the epoch is applied. */
+  void continueAfter(ReplicatedState state) {
+    residue = state.getTidResidue();
+    lastAssignedTid = state.getLastTid();
   }
 
   void propose(Command command, @Nullable Completion completion) {

@@ -206,7 +206,8 @@ public final class ServerConfig {
         Math.toIntExact(
             Math.min(get(Settings.CHANGE_TAIL_SIZE), heapBytes / HEAP_BYTES_PER_TAIL_BYTE)),
         ServerSettings.DEFAULTS.maxInlineCommitBytes(),
-        heapBytes);
+        heapBytes,
+        get(Settings.SITE));
   }
 
   public PortAccess createPortAccess(@Nullable TlsCredentials credentials) {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.config;
 
+import dev.tidemark.protocol.SiteNames;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
@@ -18,6 +19,9 @@ public final class Settings {
       register(Setting.createInteger("member_id", null, 0, MAX_MEMBER_ID));
   public static final Setting<String> DATA_DIRECTORY =
       register(Setting.createText("data_directory"));
+
+  public static final Setting<String> SITE =
+      register(new Setting<>("site", String.class, SiteNames::parseName, ""));
 
   public static final Setting<String> LISTEN = register(Setting.createAddress("network.listen"));
   public static final Setting<String> PEER_LISTEN =

@@ -21,6 +21,7 @@ import java.time.Duration;
  * @param changeTailBytes the size of the change log's in-memory tail
  * @param maxInlineCommitBytes the size above which a commit is logged in parts
  * @param heapBytes the size of the heap, of which commits get shares
+ * @param site the label of the server's data center, or empty
  */
 public record ServerSettings(
     Duration historyRetention,
@@ -37,7 +38,8 @@ public record ServerSettings(
     long minFreeBytes,
     int changeTailBytes,
     int maxInlineCommitBytes,
-    long heapBytes) {
+    long heapBytes,
+    String site) {
 
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
@@ -55,7 +57,8 @@ public record ServerSettings(
           1L << 30,
           8 << 20,
           ReplicatedLog.MAX_ENTRY_BYTES / 4,
-          4L << 30);
+          4L << 30,
+          "");
 
   public ServerSettings withHistoryRetention(Duration retention) {
     return new ServerSettings(
@@ -73,6 +76,7 @@ public record ServerSettings(
         minFreeBytes,
         changeTailBytes,
         maxInlineCommitBytes,
-        heapBytes);
+        heapBytes,
+        site);
   }
 }

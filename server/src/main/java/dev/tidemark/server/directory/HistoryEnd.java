@@ -44,6 +44,7 @@ public record HistoryEnd(LogPosition position, long tid) {
       lastTid =
           switch (command) {
             case Command.StartEpoch epoch -> Math.max(epoch.minimumTid(), lastTid + 1);
+            case Command.StartCluster start -> start.startTid();
             case Command.Commit commit -> commit.tid();
             case Command.CommitStaged commit -> commit.tid();
             default -> lastTid;

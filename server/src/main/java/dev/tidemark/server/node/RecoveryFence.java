@@ -9,6 +9,8 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.SupersededServers;
 import dev.tidemark.server.replica.NodeResources;
+import dev.tidemark.server.state.ClusterFork;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
@@ -20,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +47,12 @@ final class RecoveryFence {
   record RetirementRequest(UUID clusterId, UUID successorId) {}
 
   private final NodeResources node;
+  private final Supplier<ReplicatedState> state;
   private final UUID clusterId;
   private final SupersededServers superseded;
 
-  RecoveryFence(NodeResources node) {
+  RecoveryFence(NodeResources node, Supplier<ReplicatedState> state) {
+    this.state = state;
     this.node = node;
     clusterId = node.config().getClusterId();
     superseded = node.config().get(Settings.SUPERSEDED_SERVERS);
@@ -104,12 +109,20 @@ final class RecoveryFence {
 
   /** A superseded server may hold a member's address. The member itself refuses the cluster ID. */
   private void requestRetirement(RetiredServer server) {
+    if (!hasClusterStarted()) {
+      return;
+    }
     try (ControlClient client = connectServer(server.clientAddress(), server.clusterId())) {
       byte[] request = Json.encode(new RetirementRequest(server.clusterId(), clusterId));
       var _ = client.runCommand(RETIRE_COMMAND, request);
     } catch (ControlException _) {
       // The normal result: no server of the superseded cluster runs at the address.
     }
+  }
+
+  /** A recovery in place that only some of the survivors have made must retire nobody. */
+  private boolean hasClusterStarted() {
+    return !ClusterFork.isPending(node.log(), state.get());
   }
 
   private ControlClient connectServer(String address, @Nullable UUID expectedClusterId) {
@@ -119,7 +132,10 @@ final class RecoveryFence {
 
   private byte[] answerQuery(byte[] body) {
     UUID queriedId = Json.decode(body, UUID.class);
-    boolean successor = !clusterId.equals(queriedId) && superseded.containsCluster(queriedId);
+    boolean successor =
+        hasClusterStarted()
+            && !clusterId.equals(queriedId)
+            && superseded.containsCluster(queriedId);
     return Json.encode(new QueryReply(successor ? clusterId : null));
   }
 

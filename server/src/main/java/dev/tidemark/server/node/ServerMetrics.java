@@ -5,16 +5,20 @@ import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.server.state.ServerCounters;
+import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.TlsCredentials;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A server's metrics in the Prometheus text format. They are read at each scrape and cost the
- * request path nothing. No label comes from a user. Thread-safe.
+ * request path nothing. The only label from a user is a validated site name. Thread-safe.
  */
 final class ServerMetrics implements AutoCloseable {
+  private static final double MILLIS_PER_SECOND = 1e3;
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double NANOS_PER_SECOND = 1e9;
 
@@ -38,6 +43,15 @@ final class ServerMetrics implements AutoCloseable {
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final MultiGauge lagCommits =
+      MultiGauge.builder("tidemark.member.lag.commits")
+          .description("On the primary, the commits that another member has not applied")
+          .register(registry);
+  private final MultiGauge lagSeconds =
+      MultiGauge.builder("tidemark.member.lag.seconds")
+          .description(
+              "On the primary, the age of the oldest commit that another member has not applied")
+          .register(registry);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final Supplier<ServerStatus> status;
   private final Supplier<ServerCore> core;
@@ -64,8 +78,10 @@ final class ServerMetrics implements AutoCloseable {
         .forEach(binder -> binder.bindTo(registry));
   }
 
-  String scrapeText() {
+  synchronized String scrapeText() {
     sample = takeSample();
+    updateLagGauge(lagCommits, MemberLag::lagCommits, 1);
+    updateLagGauge(lagSeconds, MemberLag::lagMillis, MILLIS_PER_SECOND);
     return registry.scrape();
   }
 
@@ -73,6 +89,20 @@ final class ServerMetrics implements AutoCloseable {
   public void close() {
     gcMetrics.close();
     registry.close();
+  }
+
+  /** An unknown lag is infinite, so that it raises the same alerts as a long one. */
+  private void updateLagGauge(
+      MultiGauge gauge, Function<MemberLag, @Nullable Long> field, double divisor) {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    for (MemberLag lag : sample.status().memberLags()) {
+      Long value = field.apply(lag);
+      rows.add(
+          MultiGauge.Row.of(
+              Tags.of("member", Integer.toString(lag.memberId()), "site", lag.site()),
+              value == null ? Double.POSITIVE_INFINITY : value / divisor));
+    }
+    gauge.register(rows, /* overwrite= */ true);
   }
 
   private Sample takeSample() {

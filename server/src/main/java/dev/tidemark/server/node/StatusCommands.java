@@ -3,10 +3,12 @@ package dev.tidemark.server.node;
 import dev.tidemark.protocol.ProductVersion;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.context.DiskSpace;
 import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;
+import dev.tidemark.server.site.SiteMonitor;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.Role;
@@ -19,9 +21,11 @@ final class StatusCommands {
 
   private final NodeResources node;
   private final Supplier<Replica> replica;
+  private final SiteMonitor sites;
   private final long startNanos = System.nanoTime();
 
-  StatusCommands(NodeResources node, Supplier<Replica> replica) {
+  StatusCommands(NodeResources node, Supplier<Replica> replica, SiteMonitor sites) {
+    this.sites = sites;
     this.node = node;
     this.replica = replica;
   }
@@ -48,6 +52,7 @@ final class StatusCommands {
     DiskSpace disk = node.diskSpace().get();
     return new ServerStatus(
         node.config().getSelf().id(),
+        node.config().get(Settings.SITE),
         state.getDatabaseId(),
         ProductVersion.CURRENT,
         state.getFormatLevel(),
@@ -61,6 +66,7 @@ final class StatusCommands {
         state.getPosition().term(),
         state.getPosition().index(),
         state.getLastTid(),
+        state.getCommitCount(),
         state.getHorizonTid(),
         state.getNextOid(),
         core.getClientCount(),
@@ -69,6 +75,8 @@ final class StatusCommands {
         state.getTimeline().getAge(state.getHorizonTid()).toSeconds(),
         disk.freeBytes(),
         disk.totalBytes(),
-        node.log().getMembers());
+        node.log().getMembers(),
+        core.countClientsBySite(),
+        sites.listLags());
   }
 }

@@ -18,6 +18,7 @@ import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.replica.Resources;
+import dev.tidemark.server.site.SiteMonitor;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.storage.segment.Libc;
 import dev.tidemark.storage.segment.SpaceReserve;
@@ -164,15 +165,17 @@ public final class TidemarkServer implements AutoCloseable {
       memberCommands = new MemberCommands(node, this::getCore);
       memberCommands.register();
       HistoryCommands.register(node.adminCommands(), this::getReplica);
-      StatusCommands status = new StatusCommands(node, this::getReplica);
+      SiteMonitor sites = resources.add(new SiteMonitor(node, this::getCore));
+      StatusCommands status = new StatusCommands(node, this::getReplica, sites);
       status.register();
-      RecoveryFence fence = new RecoveryFence(node);
+      RecoveryFence fence = new RecoveryFence(node, () -> getCore().getState());
       fence.registerCommands();
       fence.checkNotSuperseded();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
       resources.add(fileMonitor.startChecks(this::getCore));
       resources.add(fence.startRequests());
+      sites.startChecks(status::getStatus);
       if (credentials != null) {
         resources.add(new RevocationMonitor(credentials, this::getCore));
       }

@@ -139,9 +139,9 @@ public final class CatchUpReader {
         : changeLog.readFromPeers(afterTid, lastTid, maxBytes);
   }
 
-  /** Every change log of a restored cluster starts at its restored TID. */
+  /** No change log of a restored cluster has records from before the restore. */
   private long getPeerFloorTid() {
-    return Math.max(expiredTid.getAsLong(), state.get().getRestoredTid());
+    return Math.max(expiredTid.getAsLong(), state.get().getFirstTid());
   }
 
   /** Returns the next parts of the summary after {@code afterTid}, or null if they are gone. */

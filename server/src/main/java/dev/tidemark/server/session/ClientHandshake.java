@@ -26,6 +26,10 @@ final class ClientHandshake {
     return hello.clientName();
   }
 
+  String getSite() {
+    return hello.site();
+  }
+
   String getProductVersion() {
     return hello.productVersion();
   }

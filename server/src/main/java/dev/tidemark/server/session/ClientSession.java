@@ -387,10 +387,15 @@ final class ClientSession extends Session {
     return cursor == null ? Long.MAX_VALUE : cursor.getSentTid();
   }
 
+  String getSite() {
+    return handshake.getSite();
+  }
+
   ClientStatus getStatus() {
     return new ClientStatus(
         handshake.getClientName(),
         handshake.getProductVersion(),
+        getSite(),
         connection.getRemoteAddress(),
         cursor == null ? 0 : cursor.getSentTid(),
         lastPing.watermark(),

@@ -10,6 +10,7 @@ package dev.tidemark.server.session;
 public record ClientStatus(
     String name,
     String version,
+    String site,
     String address,
     long sentTid,
     long watermark,

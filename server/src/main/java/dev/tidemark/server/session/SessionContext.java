@@ -47,6 +47,7 @@ public record SessionContext(
         environment.log().getClusterKind() == ClusterKind.STANDALONE,
         members.stream().map(Member::clientAddress).toList(),
         listRetiredServers(cluster),
+        settings.site(),
         members.stream().map(Member::id).toList().indexOf(environment.memberId()));
   }
 

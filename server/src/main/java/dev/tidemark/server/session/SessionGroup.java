@@ -9,16 +9,20 @@ import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.state.ClusterFork;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ public final class SessionGroup {
   private boolean closed;
   private volatile boolean replyWaiting;
   private volatile long pinnedTid = Long.MAX_VALUE;
+  private volatile Map<String, Long> clientCountsBySite = Map.of();
   private volatile long neededTid = Long.MAX_VALUE;
 
   public SessionGroup(Scheduler scheduler, SessionContext context) {
@@ -85,6 +90,11 @@ public final class SessionGroup {
   /** Returns the TID after which these clients need exact invalidations. */
   public long getNeededTid() {
     return neededTid;
+  }
+
+  /** Returns the numbers of these clients that have a site label, as of the last tick. */
+  public Map<String, Long> getClientCountsBySite() {
+    return clientCountsBySite;
   }
 
   public CompletableFuture<List<ClientStatus>> getClients() {
@@ -156,6 +166,10 @@ public final class SessionGroup {
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =
         clients.stream().mapToLong(ClientSession::getNeededTid).min().orElse(Long.MAX_VALUE);
+    clientCountsBySite =
+        clients.stream()
+            .filter(client -> !client.getSite().isEmpty())
+            .collect(Collectors.groupingBy(ClientSession::getSite, Collectors.counting()));
     scheduler.schedule(TICK_NANOS, this::tick);
   }
 
@@ -219,11 +233,15 @@ public final class SessionGroup {
     private void startControlSession(@Nullable UUID expectedClusterId) {
       ReplicatedState state = context.state().get();
       ClusterIdentity cluster = state.getClusterIdentity();
+      ReplicatedLog log = context.environment().log();
       // Members name the configured ID, which a version 1 checkpoint does not record.
-      if (expectedClusterId != null
-          && !expectedClusterId.equals(context.environment().log().findClusterId())
-          && state.findClusterId() != null
-          && !expectedClusterId.equals(cluster.clusterId())) {
+      if (expectedClusterId == null
+          || expectedClusterId.equals(log.findClusterId())
+          || state.findClusterId() == null) {
+        session = new ControlSession(connection, context, jobs);
+      } else if (ClusterFork.isPending(log, state)) {
+        refuse("A recovery has moved the server to cluster " + log.findClusterId());
+      } else if (!expectedClusterId.equals(cluster.clusterId())) {
         refuse(
             "The server belongs to %s, not to cluster %s"
                 .formatted(cluster.formatName(), expectedClusterId));
@@ -234,7 +252,10 @@ public final class SessionGroup {
 
     /** A client may ask again to measure the round trip, until {@link #HELLO_TIMEOUT_NANOS}. */
     private void sendIdentity(long requestId) {
-      if (context.state().get().findClusterId() != null) {
+      ReplicatedState state = context.state().get();
+      if (ClusterFork.isPending(context.environment().log(), state)) {
+        refuse("The server waits for the first primary after a recovery");
+      } else if (state.findClusterId() != null) {
         connection.send(requestId, context.createIdentity());
         if (connection.isWritable(Lane.ORDERED)) {
           connection.flush();

@@ -25,8 +25,8 @@ import java.util.zip.CRC32C;
  * clusterId:16
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
  * count:4 (nextOid:8 ageMillis:8) ...                       OID history
- * (memberId:4 heapBytes:8) ...                              up to the last field
- * lastUnalignedTid:8
+ * (memberId:4 heapBytes:8) ...                              up to the last two fields
+ * lastUnalignedTid:8  commitCount:8
  * </pre>
  *
  * Version 1 ends after the timeline. Only it has the {@code restored} flag. Version 2 has no {@code
@@ -47,7 +47,7 @@ public final class CheckpointCodec {
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
-                + 36
+                + 44
                 + 16 * oidSamples.size()
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
@@ -73,7 +73,7 @@ public final class CheckpointCodec {
     out.putInt(oidSamples.size());
     oidSamples.forEach(sample -> out.putLong(sample.nextOid()).putLong(sample.ageMillis()));
     state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
-    out.putLong(state.lastUnalignedTid);
+    out.putLong(state.lastUnalignedTid).putLong(state.commitCount);
     return out.putInt(0, computeChecksum(out.array())).array();
   }
 
@@ -119,10 +119,12 @@ public final class CheckpointCodec {
           new OidHistory(getList(in, () -> new OidHistory.Sample(in.getLong(), in.getLong())));
     }
     state.heapBytesByMemberId = new TreeMap<>();
-    while (in.remaining() > Long.BYTES) {
+    int trailerBytes = version > VERSION_WITHOUT_LEVEL ? 2 * Long.BYTES : 0;
+    while (in.remaining() > trailerBytes) {
       state.heapBytesByMemberId.put(in.getInt(), in.getLong());
     }
     state.lastUnalignedTid = in.hasRemaining() ? in.getLong() : state.lastTid;
+    state.commitCount = in.hasRemaining() ? in.getLong() : 0;
     return state;
   }
 

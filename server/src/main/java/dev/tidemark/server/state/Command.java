@@ -14,6 +14,14 @@ public sealed interface Command {
    */
   record StartEpoch(long minimumTid, UUID epochId, long restoredTid) implements Command {}
 
+  /**
+   * Replaces {@link StartEpoch} in the term that completes a {@link ClusterFork}. The cluster so
+   * far becomes the last ancestor of {@code clusterId}, whose first epoch starts at {@code
+   * startTid}.
+   */
+  record StartCluster(UUID clusterId, UUID epochId, long startTid, long firstOid)
+      implements Command {}
+
   /** A commit; {@code mutations} are in ascending OID order. */
   record Commit(long tid, CommitId commitId, List<Mutation> mutations, CommitRecord record)
       implements Command {}

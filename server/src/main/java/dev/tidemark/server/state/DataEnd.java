@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.Tids;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,14 +42,15 @@ public record DataEnd(
   }
 
   /**
-   * Returns the lower bound of the new cluster's first TID. TIDs advance no faster than the clock
+   * Returns the first TID of the successor of {@code parent}. TIDs advance no faster than the clock
    * below 125,000 commits a second. Those that are ahead of the clock are dense, so an old cluster
    * that still commits would soon reach a small margin; the margin therefore grows with that lead.
    */
-  long computeStartTid(Instant now) {
+  long computeStartTid(ClusterIdentity parent, Instant now) {
     long endTid = Math.max(lastCommitTid, highestKnownTid);
     long margin = Math.clamp(endTid - Tids.fromInstant(time), MIN_TID_MARGIN, MAX_TID_MARGIN);
-    return Math.max(Tids.fromInstant(now), endTid + computeAgeMicros(now) + margin);
+    return TidResidue.chooseForSuccessor(parent, restoreIndex)
+        .alignTid(Math.max(Tids.fromInstant(now), endTid + computeAgeMicros(now) + margin));
   }
 
   /** Returns the new cluster's first OID. */

@@ -41,6 +41,7 @@ public final class EntryCodec {
   private static final byte RECORD_HEAP = 10;
   private static final byte RAISE_FORMAT_LEVEL = 11;
   private static final byte START_OID_HISTORY = 12;
+  private static final byte START_CLUSTER = 13;
 
   /**
    * In release 0.3, the {@code memberId} that stood for the heap of member 0. The others descend
@@ -80,6 +81,7 @@ public final class EntryCodec {
     return 1
         + switch (command) {
           case Command.StartEpoch _ -> 4 * Long.BYTES;
+          case Command.StartCluster _ -> 6 * Long.BYTES;
           case Command.Tick _ -> 3 * Long.BYTES;
           case Command.Commit commit ->
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.mutations()) + getSize(commit.record());
@@ -122,6 +124,11 @@ public final class EntryCodec {
         putWrites(out, writes);
         putRecord(out, record);
       }
+      case Command.StartCluster(UUID clusterId, UUID epochId, long startTid, long firstOid) -> {
+        putUuid(out.put(START_CLUSTER), clusterId);
+        putUuid(out, epochId);
+        out.putLong(startTid).putLong(firstOid);
+      }
       case Command.Stage(byte[] part) -> out.put(STAGE).putInt(part.length).put(part);
       case Command.CommitStaged(long tid, CommitId commitId, CommitRecord record) -> {
         putCommitId(out.put(COMMIT_STAGED).putLong(tid), commitId);
@@ -146,6 +153,8 @@ public final class EntryCodec {
     byte type = in.get();
     return switch (type) {
       case START_EPOCH -> new Command.StartEpoch(in.getLong(), getUuid(in), in.getLong());
+      case START_CLUSTER ->
+          new Command.StartCluster(getUuid(in), getUuid(in), in.getLong(), in.getLong());
       case COMMIT ->
           new Command.Commit(in.getLong(), getCommitId(in), getWrites(in), getRecord(in, version));
       case STAGE -> new Command.Stage(getBytes(in, in.getInt()));

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * of modifying them, so a published instance is immutable.
  */
 public final class ReplicatedState {
+  /** Earlier checkpoints have no {@link #commitCount}, so all members restart it at this level. */
+  static final int COMMIT_COUNT_LEVEL = 3;
+
   ClusterIdentity identity;
   LogPosition position = LogPosition.START;
 
@@ -37,6 +40,7 @@ public final class ReplicatedState {
   long nextSequence;
   long lastTid;
   long lastCommitTid;
+  long commitCount;
   long nextOid = 1;
   long horizonTid;
 
@@ -68,19 +72,13 @@ public final class ReplicatedState {
    * @param clusterId random; also the ID of the new cluster's first epoch
    */
   public ReplicatedState createSuccessor(DataEnd end, UUID clusterId, Instant now) {
-    long startTid =
-        TidResidue.chooseForSuccessor(identity, end.restoreIndex())
-            .alignTid(end.computeStartTid(now));
+    long startTid = end.computeStartTid(identity, now);
     ReplicatedState successor = copy();
-    successor.nextOid = end.computeFirstOid(now);
-    List<Ancestor> ancestors = new ArrayList<>(identity.ancestors());
-    ancestors.add(
-        new Ancestor(
-            identity.clusterId(),
-            end.lastSharedTid(),
-            startTid,
-            new OidRange(end.nextOid(), successor.nextOid)));
-    successor.identity = new ClusterIdentity(getDatabaseId(), clusterId, List.copyOf(ancestors));
+    successor.startCluster(
+        clusterId,
+        end.lastSharedTid(),
+        startTid,
+        new OidRange(end.nextOid(), end.computeFirstOid(now)));
     successor.epochs = List.of(new Epoch(clusterId, end.lastSharedTid(), startTid));
     // Above the start of a new log, so an empty member gets a store copy instead of a replay.
     successor.position = new LogPosition(1, 1000);
@@ -88,14 +86,22 @@ public final class ReplicatedState {
     successor.nextSequence = 0;
     successor.lastCommitTid = end.lastCommitTid();
     successor.lastTid = startTid;
-    successor.lastUnalignedTid = startTid;
     successor.horizonTid = startTid;
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
     successor.timeline = Timeline.EMPTY;
-    successor.oidHistory = OidHistory.NOT_STARTED;
-    successor.heapBytesByMemberId = Map.of();
     return successor;
+  }
+
+  /** Makes this state's cluster the last ancestor of the cluster {@code clusterId}. */
+  void startCluster(UUID clusterId, long lastSharedTid, long startTid, OidRange skippedOids) {
+    List<Ancestor> ancestors = new ArrayList<>(identity.ancestors());
+    ancestors.add(new Ancestor(identity.clusterId(), lastSharedTid, startTid, skippedOids));
+    identity = new ClusterIdentity(getDatabaseId(), clusterId, List.copyOf(ancestors));
+    nextOid = skippedOids.endOidExclusive();
+    lastUnalignedTid = startTid;
+    oidHistory = OidHistory.NOT_STARTED;
+    heapBytesByMemberId = Map.of();
   }
 
   ReplicatedState copy() {
@@ -106,6 +112,7 @@ public final class ReplicatedState {
     copy.nextSequence = nextSequence;
     copy.lastTid = lastTid;
     copy.lastCommitTid = lastCommitTid;
+    copy.commitCount = commitCount;
     copy.nextOid = nextOid;
     copy.horizonTid = horizonTid;
     copy.commitFloorTid = commitFloorTid;
@@ -199,6 +206,18 @@ public final class ReplicatedState {
   /** Returns the TID at which the store ends in this state. */
   public long getLastCommitTid() {
     return lastCommitTid;
+  }
+
+  /** Returns a counter of commits, which is equal on all members at one log position. */
+  public long getCommitCount() {
+    return commitCount;
+  }
+
+  /** Returns the TID at which the first change log of this history began, or 0 without an epoch. */
+  public long getFirstTid() {
+    return epochs.isEmpty() || epochs.getFirst().previousTid() == 0
+        ? 0
+        : epochs.getFirst().startTid();
   }
 
   public long getNextOid() {

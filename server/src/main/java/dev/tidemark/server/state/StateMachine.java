@@ -6,6 +6,7 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.storage.ChangeAppender;
 import dev.tidemark.storage.ChangeSet;
@@ -149,16 +150,11 @@ public final class StateMachine {
             "the log builds on this server's initial state",
             restoredTid,
             next.getRestoredTid());
-        long tid = Math.max(minimumTid, next.lastTid + 1);
-        stagedWrites = null;
-        next.epochs = new ArrayList<>(next.epochs);
-        next.epochs.add(new Epoch(epochId, next.lastTid, tid));
-        appendChange(
-            next,
-            tid,
-            null,
-            InvalidationRecords.encodeEpochStart(tid, epochId),
-            CommitRecord.EMPTY);
+        startEpoch(next, epochId, Math.max(minimumTid, next.lastTid + 1));
+      }
+      case Command.StartCluster(UUID clusterId, UUID epochId, long startTid, long firstOid) -> {
+        next.startCluster(clusterId, next.lastTid, startTid, new OidRange(next.nextOid, firstOid));
+        startEpoch(next, epochId, startTid);
       }
       case Command.Commit commit -> {
         CommitId commitId = commit.commitId();
@@ -192,6 +188,9 @@ public final class StateMachine {
       case Command.Confirm _ -> {}
       case Command.RaiseFormatLevel(int level) -> {
         formatGate.enterLevel(level);
+        if (next.formatLevel < ReplicatedState.COMMIT_COUNT_LEVEL) {
+          next.commitCount = 0;
+        }
         next.formatLevel = Math.max(next.formatLevel, level);
       }
       case Command.RecordHeap(int memberId, long heapBytes) -> {
@@ -207,6 +206,14 @@ public final class StateMachine {
       }
     }
     return 0;
+  }
+
+  private void startEpoch(ReplicatedState next, UUID epochId, long tid) {
+    stagedWrites = null;
+    next.epochs = new ArrayList<>(next.epochs);
+    next.epochs.add(new Epoch(epochId, next.lastTid, tid));
+    appendChange(
+        next, tid, null, InvalidationRecords.encodeEpochStart(tid, epochId), CommitRecord.EMPTY);
   }
 
   private Set<CommitId> getMutableFences(ReplicatedState next) {
@@ -244,6 +251,7 @@ public final class StateMachine {
       evaluator.releaseResult();
     }
     next.lastCommitTid = tid;
+    next.commitCount++;
     appendChange(next, tid, commit.commitId(), changes.encodeInvalidation(), changes.record());
     int writeCount = changes.getVersionCount();
     entryWriteCount += writeCount;

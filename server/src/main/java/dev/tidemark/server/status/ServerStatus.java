@@ -24,12 +24,15 @@ import java.util.function.Function;
  * @param verified whether it counts toward quorums and needs no store copy
  * @param degraded whether it asks its clients to move
  * @param appliedIndex the last entry of the replicated log that it has applied
+ * @param commitCount a counter of the applied commits, which all members share
  * @param horizonTid the oldest readable snapshot
  * @param historySeconds how far back {@code horizonTid} reaches, not counting downtime
  * @param historyBytes the part of {@code storeBytes} that superseded versions hold
+ * @param memberLags empty except on the primary of a cluster with sites or read replicas
  */
 public record ServerStatus(
     int memberId,
+    String site,
     UUID databaseId,
     String version,
     int formatLevel,
@@ -43,6 +46,7 @@ public record ServerStatus(
     long term,
     long appliedIndex,
     long lastTid,
+    long commitCount,
     long horizonTid,
     long nextOid,
     int clientCount,
@@ -51,7 +55,9 @@ public record ServerStatus(
     long historySeconds,
     long freeDiskBytes,
     long totalDiskBytes,
-    List<Member> members) {
+    List<Member> members,
+    Map<String, Long> clientCountsBySite,
+    List<MemberLag> memberLags) {
   public static final String COMMAND = "status";
 
   /** Answered with an array of {@link ClientStatus}. */

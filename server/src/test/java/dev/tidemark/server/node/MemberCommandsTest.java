@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.server.status.ServerStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,7 @@ class MemberCommandsTest {
   private static ServerStatus createStatus(int memberId, boolean primary, long appliedIndex) {
     return new ServerStatus(
         memberId,
+        "",
         new UUID(1, 1),
         "test",
         3,
@@ -41,6 +43,9 @@ class MemberCommandsTest {
         0,
         0,
         0,
+        0,
+        List.of(),
+        Map.of(),
         List.of());
   }
 }

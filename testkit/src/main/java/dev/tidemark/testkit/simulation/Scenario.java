@@ -118,12 +118,14 @@ record Scenario(
         random.choose(150, 100_000),
         // In the smaller heaps, some or all votes go through the spool's files, and wait for the
         // pool.
-        random.nextInt(2) == 0 ? defaults.heapBytes() : random.choose(256 << 10, 2 << 20));
+        random.nextInt(2) == 0 ? defaults.heapBytes() : random.choose(256 << 10, 2 << 20),
+        "");
   }
 
   SessionOptions createSessionOptions(String name, List<String> servers, SeededRandom random) {
     return new SessionOptions(
         name,
+        "",
         servers,
         random.isHit(0.5),
         lease,

@@ -42,6 +42,7 @@ class FailedDeliveryTest implements SessionObserver {
       SessionOptions options =
           new SessionOptions(
               "test",
+              "",
               List.of(server.getAddress()),
               false,
               TIMEOUT,

@@ -3,6 +3,7 @@ package dev.tidemark.transport.discovery;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,10 @@ public final class ClusterTally {
 
   public List<String> getAddresses() {
     return addresses;
+  }
+
+  public Map<String, Identity> getAnswers() {
+    return Collections.unmodifiableMap(answers);
   }
 
   public void recordAnswer(String address, Identity identity) {

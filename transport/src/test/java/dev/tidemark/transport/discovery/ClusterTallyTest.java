@@ -202,7 +202,7 @@ class ClusterTallyTest {
             .map(address -> new RetiredServer(DATABASE_ID, address))
             .toList();
     return new Identity(
-        COPY.cluster(), standalone, COPY.serverAddresses(), retired, Identity.NO_INDEX);
+        COPY.cluster(), standalone, COPY.serverAddresses(), retired, "", Identity.NO_INDEX);
   }
 
   /** The addresses are the indexes of {@code answers}; null is a failed connection. */

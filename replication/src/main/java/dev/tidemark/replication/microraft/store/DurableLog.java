@@ -226,7 +226,7 @@ public final class DurableLog implements AutoCloseable {
    * Moves past the terms that a trusted disk may have forgotten. Raft takes entries of equal index
    * and term for equal, so two histories must share no term, even if both begin with this disk.
    */
-  private void skipTerms() throws IOException {
+  void skipTerms() throws IOException {
     int term = Math.max(stateFile.getTerm(), tail.getTerm(tail.getLastIndex()));
     int skippedCount = environment.random().nextInt(MIN_SKIPPED_TERMS, MAX_SKIPPED_TERMS);
     stateFile.saveVote(Math.addExact(term, skippedCount), StateFile.NO_VOTE);
