@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.PrefixSet;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeEntry;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A lookup, or a cursor as far as its {@link FetchHint}, takes one round trip if it misses.
  */
 public interface MapReader {
+  /** Keys of {@code map}, which belongs to the same transaction. */
+  record Term(MapReader map, PrefixSet prefixes) {}
+
   /** Returns the entry of {@code key}, or null. */
   @Nullable TreeEntry findEntry(byte[] key);
 
@@ -32,6 +36,28 @@ public interface MapReader {
    */
   EntryCursor openIntersection(
       byte[] prefix, byte[] otherPrefix, KeyInterval suffixes, boolean descending, FetchHint hint);
+
+  /**
+   * Returns a lazy cursor with one entry for each of {@code suffixes} that follows one of {@code
+   * prefixes}, and also a prefix of each of {@code filters}. It is the entry of the lowest prefix,
+   * and entries are in the order of their suffixes. A server evaluates that, with the operations
+   * that the transaction has now.
+   *
+   * @param filters at most 31
+   */
+  EntryCursor openSelection(
+      PrefixSet prefixes,
+      List<Term> filters,
+      KeyInterval suffixes,
+      boolean descending,
+      FetchHint hint);
+
+  /**
+   * Returns a lazy cursor over the first entry in {@code keys} of each of {@code prefixes}. A
+   * server evaluates that, with the operations that the transaction has now.
+   */
+  EntryCursor openFirstEntries(
+      PrefixSet prefixes, KeyInterval keys, boolean descending, FetchHint hint);
 
   /**
    * Prepares the lookups of all {@code keys}, with one round trip per tree level, or one for every

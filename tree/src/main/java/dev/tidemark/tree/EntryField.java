@@ -85,7 +85,7 @@ public record EntryField(Part part, String skippedTypes, String types) {
         new String(MapWrite.getBytes(input), StandardCharsets.US_ASCII));
   }
 
-  private static void checkTypes(String types) {
+  static void checkTypes(String types) {
     for (int index = 0; index < types.length(); index++) {
       if (types.charAt(index) != 'i' && types.charAt(index) != 's') {
         throw new IllegalArgumentException(
@@ -95,7 +95,7 @@ public record EntryField(Part part, String skippedTypes, String types) {
   }
 
   /** Returns the offset after the elements, which exceeds {@code source.length} if it lacks one. */
-  private static int skipElements(byte[] source, int start, String types) {
+  static int skipElements(byte[] source, int start, String types) {
     int offset = start;
     for (int index = 0; index < types.length(); index++) {
       if (offset >= source.length) {

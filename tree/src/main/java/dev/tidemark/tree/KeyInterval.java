@@ -103,6 +103,21 @@ public record KeyInterval(byte[] lowKey, byte @Nullable [] highKey) {
         : Arrays.copyOf(bound, NodeLimits.MAX_NODE_BYTES / 8 + 1);
   }
 
+  /** Returns what follows {@code covered}, which starts where this does in the given order. */
+  KeyInterval getRemainder(KeyInterval covered, boolean descending) {
+    byte[] end = covered.highKey;
+    return descending
+        ? new KeyInterval(lowKey, covered.lowKey)
+        : end == null ? new KeyInterval(lowKey, lowKey) : new KeyInterval(end, highKey);
+  }
+
+  /** Returns a negative number if {@code first} precedes {@code second} in the given order. */
+  static int compareKeys(byte[] first, byte[] second, boolean descending) {
+    return descending
+        ? Arrays.compareUnsigned(second, first)
+        : Arrays.compareUnsigned(first, second);
+  }
+
   /** Returns whether {@code key} is below {@code bound}; null is above all keys. */
   public static boolean isBelow(byte[] key, byte @Nullable [] bound) {
     return bound == null || Arrays.compareUnsigned(key, bound) < 0;

@@ -252,7 +252,7 @@ public record KeyOperations(byte[] data, int[] offsets) {
     return index < getCount() && interval.contains(getKey(index));
   }
 
-  private int countBelow(byte[] lowKey) {
+  int countBelow(byte[] lowKey) {
     int low = 0;
     int high = getCount();
     while (low < high) {

@@ -225,6 +225,16 @@ public final class MapChanges {
     cursors.add(cursor);
   }
 
+  /** Returns the operations on the keys of {@code interval}, in ascending order. */
+  Collection<Operation> viewOperations(KeyInterval interval) {
+    byte[] highKey = interval.highKey();
+    return interval.isEmpty()
+        ? List.of()
+        : highKey == null
+            ? getOperations().tailMap(interval.lowKey()).values()
+            : getOperations().subMap(interval.lowKey(), highKey).values();
+  }
+
   /** Returns the first key of {@code interval} that has an operation, in the given order. */
   byte @Nullable [] findFirstWrittenKey(KeyInterval interval, boolean descending) {
     byte[] highKey = interval.highKey();
@@ -387,7 +397,9 @@ public final class MapChanges {
         int order =
             operation == null
                 ? 1
-                : stored == null ? -1 : compareKeys(operation.entry().key(), stored.key());
+                : stored == null
+                    ? -1
+                    : KeyInterval.compareKeys(operation.entry().key(), stored.key(), descending);
         nextStored = order < 0 ? stored : null;
         if (stored != null && order >= 0) {
           scannedEntries.addEntry(stored);
@@ -422,10 +434,6 @@ public final class MapChanges {
           findFirstWrittenKey(
               lastKey == null ? interval : interval.getRemainder(lastKey, descending), descending);
       return key == null ? null : getOperations().get(key);
-    }
-
-    private int compareKeys(byte[] left, byte[] right) {
-      return descending ? Arrays.compareUnsigned(right, left) : Arrays.compareUnsigned(left, right);
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.tidemark.tree;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
- * A read of one map that a server evaluates, with bounded work (M6, M8).
+ * A read of a map that a server evaluates, with bounded work (M6, M8, M12).
  *
  * <p>Its result is a <i>page</i>: a leaf that is not stored, whose range is the part of the query
  * that was answered and whose entries are the matches in that range. A cursor therefore continues
@@ -16,12 +18,42 @@ public sealed interface MapQuery {
   /** The keys of one query total at most this, so that it fits in a frame. */
   int MAX_KEY_BYTES = 64 << 10;
 
+  /** The limit on the terms of a {@link Selection}. */
+  int MAX_TERM_COUNT = 32;
+
+  /** One query lists at most this many prefixes, and a server finds as many in its intervals. */
+  int MAX_PREFIX_COUNT = 1024;
+
   /** Returns the page. It covers at least one key, so that every continuation makes progress. */
   TreeNode readPage(MapView map);
 
   /** Returns the page of the tree whose root is {@code rootOid}. */
   default TreeNode readPage(NodeSource nodes, long rootOid) {
     return readPage(MapView.viewTree(nodes, rootOid));
+  }
+
+  /** Returns the page of the map {@code rootOid}, or of those that its terms name. */
+  default TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
+    return readPage(mapsByRootOid.apply(rootOid));
+  }
+
+  /** Returns the map's entries that this query's {@code page} has. */
+  default List<TreeEntry> listEntries(TreeNode page) {
+    List<TreeEntry> entries = new ArrayList<>(page.getEntryCount());
+    for (int index = 0; index < page.getEntryCount(); index++) {
+      entries.add(page.getEntry(index));
+    }
+    return entries;
+  }
+
+  private static void checkTerms(List<QueryTerm> terms) {
+    int prefixCount =
+        terms.stream().mapToInt(term -> QueryTerm.countListedPrefixes(term.prefixes())).sum();
+    if (terms.isEmpty() || terms.size() > MAX_TERM_COUNT || prefixCount > MAX_PREFIX_COUNT) {
+      throw new IllegalArgumentException(
+          "A query takes 1 to %s terms with at most %s prefixes, not %s with %s"
+              .formatted(MAX_TERM_COUNT, MAX_PREFIX_COUNT, terms.size(), prefixCount));
+    }
   }
 
   /** The entries of {@code keys}, which ascend strictly. A page covers the first one or more. */
@@ -90,6 +122,74 @@ public sealed interface MapQuery {
         if (page.isFull(cursor.getLeafCount())) {
           return page.buildThrough(key);
         }
+      }
+      return page.buildComplete();
+    }
+  }
+
+  /**
+   * For each of {@code suffixes} that every term has, its entry under the first term's lowest
+   * prefix. The page's keys are the suffixes; {@link SelectionPage} has its layout.
+   */
+  record Selection(Range suffixes, List<QueryTerm> terms) implements MapQuery {
+    public Selection {
+      checkTerms(terms);
+    }
+
+    @Override
+    public TreeNode readPage(MapView map) {
+      return SelectionPage.computePage(this, _ -> map);
+    }
+
+    @Override
+    public TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
+      return SelectionPage.computePage(this, mapsByRootOid);
+    }
+
+    @Override
+    public List<TreeEntry> listEntries(TreeNode page) {
+      return SelectionPage.findSplit(page) != null
+          ? List.of()
+          : MapQuery.super.listEntries(page).stream().map(SelectionPage::decodeMatch).toList();
+    }
+  }
+
+  /** The first entry in {@code range} of each prefix of {@code term}. It skips the others. */
+  record FirstEntries(Range range, QueryTerm term) implements MapQuery {
+    public FirstEntries {
+      checkTerms(List.of(term));
+    }
+
+    @Override
+    public TreeNode readPage(MapView map) {
+      return readPage(term.rootOid(), _ -> map);
+    }
+
+    @Override
+    public TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
+      MapView map = term.openView(mapsByRootOid);
+      PageBuilder page =
+          new PageBuilder(range.interval, range.descending, range.maxEntries, 2 * MAX_PREFIX_COUNT);
+      List<KeyInterval> intervals = term.prefixes().listIntervals(KeyInterval.ALL);
+      int leafCount = 0;
+      for (KeyInterval interval : range.descending ? intervals.reversed() : intervals) {
+        KeyCursor cursor = map.openCursor(interval.intersect(range.interval), range.descending);
+        for (byte[] key = cursor.peekKey(); key != null; key = cursor.peekKey()) {
+          TreeEntry entry = cursor.takePeekedEntry();
+          page.addEntry(entry);
+          if (page.isFull(leafCount + cursor.getLeafCount())) {
+            return page.buildThrough(key);
+          }
+          if (entry != null) {
+            KeyInterval keys = KeyInterval.ofPrefix(term.prefixes().getPrefix(key));
+            byte[] end = range.descending ? keys.lowKey() : keys.highKey();
+            if (end == null) {
+              break;
+            }
+            cursor.skipTo(end);
+          }
+        }
+        leafCount += cursor.getLeafCount();
       }
       return page.buildComplete();
     }

@@ -15,10 +15,16 @@ final class PageBuilder {
   private final KeyInterval interval;
   private final boolean descending;
   private final int maxEntries;
+  private final int maxReadLeaves;
   private final List<TreeEntry> entries = new ArrayList<>();
   private int sizeBytes;
 
   PageBuilder(KeyInterval interval, boolean descending, int maxEntries) {
+    this(interval, descending, maxEntries, MAX_READ_LEAVES);
+  }
+
+  PageBuilder(KeyInterval interval, boolean descending, int maxEntries, int maxReadLeaves) {
+    this.maxReadLeaves = maxReadLeaves;
     this.interval = interval;
     this.descending = descending;
     this.maxEntries = maxEntries;
@@ -35,7 +41,7 @@ final class PageBuilder {
   boolean isFull(int readLeafCount) {
     return entries.size() >= maxEntries
         || sizeBytes >= MAX_PAGE_BYTES
-        || readLeafCount >= MAX_READ_LEAVES;
+        || readLeafCount >= maxReadLeaves;
   }
 
   /** Returns the page that covers the interval as far as {@code lastKey}, inclusive. */

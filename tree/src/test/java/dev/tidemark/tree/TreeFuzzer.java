@@ -20,6 +20,21 @@ public final class TreeFuzzer {
   private static final MapQuery.Range DESCENDING = new MapQuery.Range(KeyInterval.ALL, true, 100);
   private static final MapQuery INTERSECTION =
       new MapQuery.Intersection(DESCENDING, new KeyIntersection(new byte[] {3}, new byte[] {30}));
+  private static final QueryTerm ALL_KEYS =
+      new QueryTerm(
+          0,
+          new PrefixSet.Bounded(KeyInterval.ALL, ""),
+          true,
+          KeyOperations.of(List.of(KeyOperations.Operation.createAddition(new byte[] {3}, 1))));
+  private static final QueryTerm TWO_PREFIXES =
+      new QueryTerm(
+          0,
+          new PrefixSet.Listed(List.of(new byte[] {3}, new byte[] {30})),
+          true,
+          KeyOperations.of(List.of()));
+  private static final MapQuery SELECTION =
+      new MapQuery.Selection(ASCENDING, List.of(TWO_PREFIXES, ALL_KEYS));
+  private static final MapQuery FIRST_ENTRIES = new MapQuery.FirstEntries(DESCENDING, TWO_PREFIXES);
 
   private TreeFuzzer() {}
 
@@ -47,7 +62,9 @@ public final class TreeFuzzer {
         changes.createWrite(true).encode(),
         MapRead.encodeAll(List.of(new MapRead(0, INTERSECTION, MapRead.PAGE, createDependents()))),
         nodes.nodes.get(MemoryNodes.ROOT_OID),
-        nodes.nodes.get(MemoryNodes.ROOT_OID + 1));
+        nodes.nodes.get(MemoryNodes.ROOT_OID + 1),
+        MapRead.encodeAll(List.of(new MapRead(0, SELECTION, MapRead.PAGE, createDependents()))),
+        MapRead.encodeAll(List.of(new MapRead(0, FIRST_ENTRIES, 0, DependentReads.NONE))));
   }
 
   /** Returns whether {@code input} was accepted as a write, a query, the root or the first leaf. */
@@ -89,11 +106,19 @@ public final class TreeFuzzer {
     }
     MemoryNodes nodes = createTree();
     for (MapRead read : reads) {
-      TreeNode page = read.query().readPage(nodes, MemoryNodes.ROOT_OID);
-      for (int index = 0; index < page.getEntryCount(); index++) {
-        read.dependents().collectOids(page.getEntry(index), new LongArrayList());
+      TreeNode page;
+      try {
+        page = read.query().readPage(nodes, MemoryNodes.ROOT_OID);
+      } catch (MalformedTreeException e) {
+        if (!e.getMessage().contains("a key lacks the elements")) {
+          throw e;
+        }
+        return false;
+      }
+      for (TreeEntry entry : read.query().listEntries(page)) {
+        read.dependents().collectOids(entry, new LongArrayList());
         for (DependentReads.Join join : read.dependents().joins()) {
-          MapQuery joined = join.createQuery(page.getEntry(index));
+          MapQuery joined = join.createQuery(entry);
           if (joined != null) {
             joined.readPage(nodes, MemoryNodes.ROOT_OID);
           }
@@ -106,7 +131,8 @@ public final class TreeFuzzer {
   /** Queries also meet the unchecked nodes of a map that the servers do not own yet. */
   private static void queryUncheckedTree(MemoryNodes nodes) {
     MapQuery keys = new MapQuery.Keys(List.of(new byte[] {1}, new byte[] {39}));
-    for (MapQuery query : List.of(keys, ASCENDING, DESCENDING, INTERSECTION)) {
+    for (MapQuery query :
+        List.of(keys, ASCENDING, DESCENDING, INTERSECTION, SELECTION, FIRST_ENTRIES)) {
       try {
         query.readPage(nodes, MemoryNodes.ROOT_OID).collectReferencedOids();
       } catch (MalformedTreeException | BufferUnderflowException | IllegalArgumentException _) {

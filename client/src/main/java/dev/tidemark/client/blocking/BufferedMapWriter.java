@@ -34,6 +34,11 @@ final class BufferedMapWriter extends SnapshotMapReader implements MapWriter {
   }
 
   @Override
+  MapChanges findChanges() {
+    return prepareRead();
+  }
+
+  @Override
   @Nullable TreeEntry findSharedEntry(byte[] key, int referenceDepth) {
     return prepareRead().findEntry(key, _ -> stored.findEntry(key, referenceDepth));
   }

@@ -5,11 +5,17 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.FirstEntryCursor;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MalformedTreeException;
+import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.PrefixSet;
+import dev.tidemark.tree.SelectionCursor;
+import dev.tidemark.tree.TermSource;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +68,42 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
   }
 
   @Override
+  public final EntryCursor openSelection(
+      PrefixSet prefixes,
+      List<Term> filters,
+      KeyInterval suffixes,
+      boolean descending,
+      FetchHint hint) {
+    try (var _ = transaction.enterCall()) {
+      List<TermSource> sources = new ArrayList<>(1 + filters.size());
+      sources.add(createTermSource(prefixes));
+      for (Term filter : filters) {
+        if (!(filter.map() instanceof SnapshotMapReader other)
+            || !other.transaction.equals(transaction)) {
+          throw new IllegalArgumentException("A filter needs a map of the same transaction");
+        }
+        sources.add(other.createTermSource(filter.prefixes()));
+      }
+      KeyInterval interval = suffixes.truncateBounds().createCopy();
+      return wrapCursor(
+          new ServerQuery(
+              stored, hint, pages -> new SelectionCursor(sources, interval, descending, pages)));
+    }
+  }
+
+  @Override
+  public final EntryCursor openFirstEntries(
+      PrefixSet prefixes, KeyInterval keys, boolean descending, FetchHint hint) {
+    try (var _ = transaction.enterCall()) {
+      TermSource source = createTermSource(prefixes);
+      KeyInterval interval = keys.truncateBounds().createCopy();
+      return wrapCursor(
+          new ServerQuery(
+              stored, hint, pages -> new FirstEntryCursor(source, interval, descending, pages)));
+    }
+  }
+
+  @Override
   public void loadPaths(List<byte[]> keys) {
     try (var _ = transaction.enterCall()) {
       stored.loadKeys(keys.stream().map(byte[]::clone).toList());
@@ -99,6 +141,15 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
   /** Returns false if the transaction has created, cleared or deleted the map. */
   boolean showsStoredEntries() {
     return true;
+  }
+
+  /** Returns null unless the transaction can write. */
+  @Nullable MapChanges findChanges() {
+    return null;
+  }
+
+  private TermSource createTermSource(PrefixSet prefixes) {
+    return new TermSource(handle.rootOid(), prefixes.createCopy(), findChanges());
   }
 
   // The next three methods may retain their arguments and the entries that they return.

@@ -147,6 +147,15 @@ final class StoredEntries {
     return hint.entryCount() == 0 ? DEFAULT_ENTRY_COUNT : hint.entryCount();
   }
 
+  /** Returns what the caller still expects, and after that a multiple of what it has read. */
+  static int computePageSize(int expectedCount, long readCount) {
+    long count =
+        readCount < expectedCount
+            ? expectedCount - readCount
+            : Math.max(DEFAULT_ENTRY_COUNT, 3 * readCount);
+    return Math.clamp(count, 1, MapQuery.MAX_PAGE_ENTRIES);
+  }
+
   /** Returns an ascending cursor that reads only pages, and so bypasses every cache. */
   EntryCursor openServerCursor(KeyInterval interval) {
     NodeSource pages =
@@ -281,7 +290,7 @@ final class StoredEntries {
     }
   }
 
-  private TreeNode fetchPage(MapQuery query, DependentReads dependents) {
+  TreeNode fetchPage(MapQuery query, DependentReads dependents) {
     return nodes.fetchPage(
         new MapRead(handle.rootOid(), query, MapRead.PAGE, dependents), !handle.uncached());
   }
@@ -402,13 +411,8 @@ final class StoredEntries {
       }
     }
 
-    /** Returns what the caller still expects, and after that a multiple of what it has read. */
     private int getPageSize() {
-      long count =
-          readCount < expectedCount
-              ? expectedCount - readCount
-              : Math.max(DEFAULT_ENTRY_COUNT, 3 * readCount);
-      return Math.clamp(count, 1, MapQuery.MAX_PAGE_ENTRIES);
+      return computePageSize(expectedCount, readCount);
     }
 
     private @Nullable TreeEntry readStored() {

@@ -48,7 +48,7 @@ final class FetchTask implements ReadTask {
   private static final int MAX_READ_NODES = 2048;
 
   /** The entries of one page, whose dependents have not been read. */
-  private record QueryResult(TreeNode page, DependentReads dependents) {}
+  private record QueryResult(MapQuery query, TreeNode page, DependentReads dependents) {}
 
   private final Fetch request;
   private final List<MapRead> mapReads;
@@ -125,39 +125,44 @@ final class FetchTask implements ReadTask {
 
   /** Returns null unless the objects form a tree. Until a handover, clients may write any bytes. */
   private @Nullable TreeNode readPage(MapRead read, Reply reply) {
-    long tid = request.snapshotTid();
-    NodeCachingStore store = context.environment().store();
-    NodeSource nodes =
-        reply.source.isBlocking() ? store.viewNodes(tid) : store.viewResidentNodes(tid);
     try {
-      MapView runs = findRunMap(read.rootOid(), reply);
-      if (runs != null) {
-        return read.query().readPage(runs);
-      }
       return read.query()
-          .readPage(
-              oid -> {
-                reply.source.checkDeadline();
-                reply.readNodeCount++;
-                if (oid < 0 || oid > Limits.MAX_OID) {
-                  throw new MalformedTreeException("a child has the OID " + oid);
-                }
-                if (reply.source.isBlocking() && isTooLargeForNode(oid)) {
-                  throw new MalformedTreeException("object " + oid + " is too large for a node");
-                }
-                TreeNode node = nodes.getNode(oid);
-                if (node.level() <= read.maxNodeLevel()) {
-                  reply.addVersion(oid, null);
-                }
-                return node;
-              },
-              read.rootOid());
+          .readPage(read.rootOid(), rootOid -> openMap(rootOid, read.maxNodeLevel(), reply));
     } catch (MalformedTreeException
         | BufferUnderflowException
         | IllegalArgumentException
         | IndexOutOfBoundsException _) {
       return null;
     }
+  }
+
+  /** Returns a view that adds the nodes that it reads, up to {@code maxNodeLevel}, to the reply. */
+  private MapView openMap(long rootOid, int maxNodeLevel, Reply reply) {
+    MapView runs = findRunMap(rootOid, reply);
+    if (runs != null) {
+      return runs;
+    }
+    long tid = request.snapshotTid();
+    NodeCachingStore store = context.environment().store();
+    NodeSource nodes =
+        reply.source.isBlocking() ? store.viewNodes(tid) : store.viewResidentNodes(tid);
+    return MapView.viewTree(
+        oid -> {
+          reply.source.checkDeadline();
+          reply.readNodeCount++;
+          if (oid < 0 || oid > Limits.MAX_OID) {
+            throw new MalformedTreeException("a child has the OID " + oid);
+          }
+          if (reply.source.isBlocking() && isTooLargeForNode(oid)) {
+            throw new MalformedTreeException("object " + oid + " is too large for a node");
+          }
+          TreeNode node = nodes.getNode(oid);
+          if (node.level() <= maxNodeLevel) {
+            reply.addVersion(oid, null);
+          }
+          return node;
+        },
+        rootOid);
   }
 
   private @Nullable MapView findRunMap(long rootOid, Reply reply) {
@@ -214,23 +219,26 @@ final class FetchTask implements ReadTask {
         }
         return;
       }
+      // A required query bounds its own work, which must not displace its dependents.
+      if (!read.isOptional()) {
+        readNodeCount = 0;
+      }
       if (page != null && read.isAnsweredByPage()) {
         byte[] envelope = Envelope.encode(NodeCodec.encode(page), AddedReferences.NONE);
         pages.add(new Fetched.Page(read.rootOid(), envelope));
         sizeBytes += envelope.length;
       }
       if (page != null && !read.dependents().isEmpty()) {
-        results.add(new QueryResult(page, read.dependents()));
+        results.add(new QueryResult(read.query(), page, read.dependents()));
       }
     }
 
     void addDependents(QueryResult result) {
       DependentReads dependents = result.dependents();
-      List<TreeEntry> entries = new ArrayList<>(result.page().getEntryCount());
+      List<TreeEntry> entries = result.query().listEntries(result.page());
       LongArrayList oids = new LongArrayList();
-      for (int index = 0; index < result.page().getEntryCount(); index++) {
-        entries.add(result.page().getEntry(index));
-        dependents.collectOids(entries.getLast(), oids);
+      for (TreeEntry entry : entries) {
+        dependents.collectOids(entry, oids);
       }
       addObjects(oids.toLongArray(), dependents.referenceDepth() - 1);
       for (DependentReads.Join join : dependents.joins()) {

@@ -1,0 +1,157 @@
+package dev.tidemark.tree;
+
+import dev.tidemark.tree.MapQuery.Range;
+import dev.tidemark.tree.MapQuery.Selection;
+import dev.tidemark.tree.PrefixSet.Bounded;
+import dev.tidemark.tree.PrefixSet.Listed;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes and reads the page of a {@link Selection}. Each term skips to the others' next suffix,
+ * so the work follows the term with the fewest keys, whichever that is.
+ *
+ * <pre>
+ * entry    key     value
+ * match    suffix  0  prefixLength:2  prefix  value
+ * split    empty   1  termIndex:2     prefix
+ * </pre>
+ *
+ * A split is a page's only entry. It says that the term has too many prefixes for one query, and
+ * that those below {@code prefix} are few enough.
+ */
+final class SelectionPage {
+  record Split(int termIndex, byte[] prefix) {}
+
+  private static final byte MATCH = 0;
+  private static final byte SPLIT = 1;
+  private static final int HEADER_BYTES = 1 + Short.BYTES;
+
+  /** A sparse intersection reads a leaf for most candidates. */
+  private static final int MAX_READ_LEAVES = 2048;
+
+  private SelectionPage() {}
+
+  static TreeNode computePage(Selection selection, LongFunction<MapView> mapsByRootOid) {
+    Range range = selection.suffixes();
+    PageBuilder page =
+        new PageBuilder(range.interval(), range.descending(), range.maxEntries(), MAX_READ_LEAVES);
+    List<QueryTerm> terms = selection.terms();
+    long boundedCount = terms.stream().filter(term -> term.prefixes() instanceof Bounded).count();
+    List<UnionCursor> unions = new ArrayList<>(terms.size());
+    for (QueryTerm term : terms) {
+      MapView map = term.openView(mapsByRootOid);
+      switch (term.prefixes()) {
+        case Listed(List<byte[]> prefixes) ->
+            unions.add(new UnionCursor(map, prefixes, KeyInterval.ALL, range));
+        case Bounded bounded -> {
+          int maxCount = (int) (MapQuery.MAX_PREFIX_COUNT / boundedCount);
+          List<byte[]> prefixes = listPrefixes(map, bounded, maxCount + 1);
+          if (prefixes.size() > maxCount) {
+            page.addEntry(encodeSplit(unions.size(), prefixes.getLast()));
+            return page.buildComplete();
+          }
+          unions.add(new UnionCursor(map, prefixes, bounded.keys(), range));
+        }
+      }
+    }
+    return buildMatches(unions, page);
+  }
+
+  static @Nullable Split findSplit(TreeNode page) {
+    byte[] value = page.getEntryCount() == 1 ? page.getEntry(0).value() : null;
+    return value == null || value[0] != SPLIT
+        ? null
+        : new Split(
+            ByteBuffer.wrap(value).getShort(1),
+            Arrays.copyOfRange(value, HEADER_BYTES, value.length));
+  }
+
+  /** Returns the map's entry that {@code match} stands for. */
+  static TreeEntry decodeMatch(TreeEntry match) {
+    byte[] value = match.value();
+    int prefixEnd = HEADER_BYTES + ByteBuffer.wrap(value).getShort(1);
+    return new TreeEntry(
+        KeyIntersection.concatenate(
+            Arrays.copyOfRange(value, HEADER_BYTES, prefixEnd), match.key(), 0),
+        Arrays.copyOfRange(value, prefixEnd, value.length),
+        match.referencedOids());
+  }
+
+  private static TreeNode buildMatches(List<UnionCursor> unions, PageBuilder page) {
+    UnionCursor first = unions.getFirst();
+    for (byte[] suffix = first.peekSuffix(); suffix != null; suffix = first.peekSuffix()) {
+      byte[] nextSuffix = skipOthersTo(unions, suffix);
+      if (nextSuffix == null) {
+        break;
+      }
+      TreeEntry entry = first.takeEntry();
+      if (!Arrays.equals(nextSuffix, suffix)) {
+        first.skipTo(nextSuffix);
+      } else if (entry != null && takeOthers(unions)) {
+        page.addEntry(encodeMatch(entry, suffix));
+      }
+      int leafCount = 0;
+      for (UnionCursor union : unions) {
+        leafCount += union.getLeafCount();
+      }
+      if (page.isFull(leafCount)) {
+        return page.buildThrough(suffix);
+      }
+    }
+    return page.buildComplete();
+  }
+
+  /** Returns {@code suffix} if all have it, or else the first that may match, or null for none. */
+  private static byte @Nullable [] skipOthersTo(List<UnionCursor> unions, byte[] suffix) {
+    byte[] nextSuffix = suffix;
+    for (int index = 1; index < unions.size() && nextSuffix != null; index++) {
+      unions.get(index).skipTo(nextSuffix);
+      nextSuffix = unions.get(index).peekSuffix();
+    }
+    return nextSuffix;
+  }
+
+  /** Returns false if one of the other terms has only removed keys at its next suffix. */
+  private static boolean takeOthers(List<UnionCursor> unions) {
+    for (int index = 1; index < unions.size(); index++) {
+      if (unions.get(index).takeEntry() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the first prefixes. Those of removed keys count, since a union ignores them. */
+  private static List<byte[]> listPrefixes(MapView map, Bounded bounded, int maxCount) {
+    List<byte[]> prefixes = new ArrayList<>();
+    KeyCursor cursor = map.openCursor(bounded.keys(), false);
+    for (byte[] key; prefixes.size() < maxCount && (key = cursor.peekKey()) != null; ) {
+      prefixes.add(bounded.getPrefix(key));
+      byte[] end = KeyInterval.ofPrefix(prefixes.getLast()).highKey();
+      if (end == null) {
+        break;
+      }
+      cursor.skipTo(end);
+    }
+    return prefixes;
+  }
+
+  private static TreeEntry encodeMatch(TreeEntry entry, byte[] suffix) {
+    int prefixLength = entry.key().length - suffix.length;
+    ByteBuffer value = ByteBuffer.allocate(HEADER_BYTES + prefixLength + entry.value().length);
+    value.put(MATCH).putShort((short) prefixLength);
+    value.put(entry.key(), 0, prefixLength).put(entry.value());
+    return new TreeEntry(suffix, value.array(), entry.referencedOids());
+  }
+
+  private static TreeEntry encodeSplit(int termIndex, byte[] prefix) {
+    ByteBuffer value = ByteBuffer.allocate(HEADER_BYTES + prefix.length);
+    value.put(SPLIT).putShort((short) termIndex).put(prefix);
+    return new TreeEntry(KeyInterval.ALL.lowKey(), value.array(), new long[0]);
+  }
+}
