@@ -5,6 +5,7 @@ import dev.tidemark.storage.ChangeBlock.Header;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -13,14 +14,38 @@ import java.util.function.Predicate;
 
 /** Reads the commits of an exported {@link FileChangeLog} without modifying its directory. */
 public final class ChangeLogFiles {
+  /** Provides the files of a log that is stored elsewhere. */
+  public interface FileLoader {
+    /**
+     * Puts {@code file} in place. It is not needed after the next call.
+     *
+     * @throws DamagedRecordException if it is damaged or missing
+     */
+    void loadFile(Path file) throws IOException;
+  }
+
   private final NavigableMap<Long, ChangeSegment> segments = new TreeMap<>();
+  private final FileLoader loader;
   private final long lastTid;
 
   public ChangeLogFiles(Path directory) throws IOException {
-    for (String name : StoreFiles.listNames(Disk.SYSTEM, directory, ChangeSegment.SUFFIX)) {
-      long afterTid = ChangeSegment.parseAfterTid(name);
-      segments.put(afterTid, new ChangeSegment(Disk.SYSTEM, directory, afterTid));
+    this(directory, StoreFiles.listNames(Disk.SYSTEM, directory, ChangeSegment.SUFFIX), _ -> {});
+  }
+
+  /**
+   * Reads the files with {@code names}, each after {@code loader} has put it into {@code
+   * directory}.
+   */
+  public ChangeLogFiles(Path directory, Collection<String> names, FileLoader loader)
+      throws IOException {
+    this.loader = loader;
+    for (String name : names) {
+      if (name.endsWith(ChangeSegment.SUFFIX)) {
+        long afterTid = ChangeSegment.parseAfterTid(name);
+        segments.put(afterTid, new ChangeSegment(Disk.SYSTEM, directory, afterTid));
+      }
     }
+    loader.loadFile(directory.resolve(ChangeSegments.STATE_FILE));
     lastTid = ChangeSegments.readSyncedTid(Disk.SYSTEM, directory);
   }
 
@@ -40,6 +65,7 @@ public final class ChangeLogFiles {
   public long findDamageTid(long horizonTid) throws IOException {
     long endTid = lastTid;
     for (ChangeSegment segment : segments.descendingMap().values()) {
+      loader.loadFile(segment.getPath());
       List<Header> headers = segment.getHeaders();
       if ((headers.isEmpty() ? segment.getAfterTid() : headers.getLast().lastTid()) < endTid) {
         return endTid;
@@ -64,7 +90,9 @@ public final class ChangeLogFiles {
     try {
       for (long tid = afterTid; tid < lastTid; ) {
         long endTid = Objects.requireNonNullElse(segments.higherKey(tid), lastTid);
-        if (!segments.floorEntry(tid).getValue().visitRecords(tid, endTid, maxBaseTid, visitor)) {
+        ChangeSegment segment = segments.floorEntry(tid).getValue();
+        loader.loadFile(segment.getPath());
+        if (!segment.visitRecords(tid, endTid, maxBaseTid, visitor)) {
           break;
         }
         tid = endTid;

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyDirectories;
@@ -23,7 +24,6 @@ import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.replica.Resources;
-import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
@@ -58,6 +58,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   private final Resources resources = new Resources();
   private final CopyDirectories directories;
   private final CopyExports exports;
+  private final BackupService backups;
   private final LogHolds logHolds;
   private final RemoteLogHolds remoteLogHolds;
   private final CopyReceiver receiver;
@@ -83,6 +84,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
             node.config().get(Settings.COPY_RATE));
     replica = DamageRecovery.openReplica(node);
     resources.add(() -> replica.close());
+    backups = resources.add(new BackupService(node, this::getReplica));
     PeerConnections connections = resources.add(node.createPeerConnections(COPY_REQUEST_TIMEOUT));
     logHolds = new LogHolds(node.log()::retainFrom);
     remoteLogHolds =
@@ -113,6 +115,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   Replica getReplica() {
     return replica;
+  }
+
+  BackupService getBackupService() {
+    return backups;
   }
 
   /** Returns the position after which the log must deliver its entries. */
@@ -324,18 +330,9 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private final class StateExporter implements CopyExports.Exporter {
-    /** The checkpoint goes first, so that the store and the change log are at least as new. */
     @Override
     public LogPosition exportState(Path directory) {
-      Replica current = replica;
-      StateDirectory export = new StateDirectory(directory);
-      ReplicatedState checkpoint =
-          current
-              .getCore()
-              .exportCheckpoint(() -> current.getStore().exportTo(export.getObjectsDirectory()));
-      current.getChangeLog().exportTo(export.getChangesDirectory());
-      export.writeCheckpoint(checkpoint);
-      return checkpoint.getPosition();
+      return replica.exportState(new StateDirectory(directory)).getPosition();
     }
 
     @Override

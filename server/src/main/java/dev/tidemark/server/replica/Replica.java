@@ -169,6 +169,18 @@ public final class Replica implements AutoCloseable {
     return jobThrottle;
   }
 
+  /**
+   * Fills the new {@code export} with immutable files, and returns their checkpoint. That goes
+   * first, so that the store and the change log are at least as new.
+   */
+  public ReplicatedState exportState(StateDirectory export) {
+    ReplicatedState checkpoint =
+        getCore().exportCheckpoint(() -> getStore().exportTo(export.getObjectsDirectory()));
+    getChangeLog().exportTo(export.getChangesDirectory());
+    export.writeCheckpoint(checkpoint);
+    return checkpoint;
+  }
+
   public ServerCore getCore() {
     return core;
   }

@@ -128,7 +128,19 @@ public final class SegmentObjectStore implements ObjectStore {
     applyVersions(changes.tid(), changes.versions(), changes.patches());
   }
 
+  /**
+   * Like {@link #apply}, for a restore, whose one writing thread would spend its time on deltas.
+   */
+  public void applyWithoutDeltas(ChangeSet changes) {
+    applyVersions(changes.tid(), changes.versions(), changes.patches(), false);
+  }
+
   void applyVersions(long tid, Iterable<WholeVersion> writes, List<Patch> patches) {
+    applyVersions(tid, writes, patches, true);
+  }
+
+  private void applyVersions(
+      long tid, Iterable<WholeVersion> writes, List<Patch> patches, boolean encodesDeltas) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
     store.writeLock.lock();
     try {
@@ -136,7 +148,10 @@ public final class SegmentObjectStore implements ObjectStore {
       long supersededBytes = 0;
       for (WholeVersion write : writes) {
         byte[] envelope = write.envelope();
-        byte[] delta = envelope == null ? null : deltas.encodePayload(tid, write.oid(), envelope);
+        byte[] delta =
+            envelope == null || !encodesDeltas
+                ? null
+                : deltas.encodePayload(tid, write.oid(), envelope);
         supersededBytes +=
             delta == null
                 ? appendVersion(tid, write.oid(), envelope)

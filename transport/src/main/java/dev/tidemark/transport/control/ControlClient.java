@@ -96,6 +96,10 @@ public final class ControlClient implements AutoCloseable {
     this.exchange = new Exchange(connector, clusterId);
   }
 
+  public String getAddress() {
+    return address;
+  }
+
   /** Runs an administration command and returns the reply's body. */
   public byte[] runCommand(String command, byte[] body) {
     return call(new AdminRequest(command, body), AdminReply.class).body();
