@@ -9,6 +9,7 @@ public final class StaticInitializers {
   /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
   private static final String CLASS_NAMES =
       """
+      base.ProgressMeter
       base.Units
       base.concurrent.CompletionWaiter
       base.concurrent.ParallelLoop
@@ -99,6 +100,7 @@ public final class StaticInitializers {
       transport.socket.SocketTables
       transport.socket.SocketTransport
       transport.tls.PeerMonitor
+      transport.tls.Revocations
       transport.tls.Role
       transport.tls.ServerCertificateChecks$1
       transport.tls.TlsEngines
@@ -112,6 +114,7 @@ public final class StaticInitializers {
       tree.MapWrite
       tree.MapWrite$Action
       tree.NodeCodec
+      tree.OverlayView
       tree.TreeEntry
       tree.TreeNode
       tree.TreeNode$1
