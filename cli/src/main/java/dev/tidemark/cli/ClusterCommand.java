@@ -58,7 +58,7 @@ final class ClusterCommand {
     @Option(
         names = "--servers",
         paramLabel = "COUNT",
-        description = "Servers of a new cluster: 1, 3 or 5. Default: 3.")
+        description = "Servers of a new cluster: 1, 3, 4 or 5. Default: 3.")
     private @Nullable Integer serverCount;
 
     @Option(

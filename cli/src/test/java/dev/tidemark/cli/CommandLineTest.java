@@ -143,7 +143,7 @@ class CommandLineTest {
       quoteCharacter = '"',
       textBlock =
           """
-      cluster start --directory D --servers 2         | expected 1, 3 or 5 servers
+      cluster start --directory D --servers 2         | expected 1, 3, 4 or 5 servers
       cluster start --directory D --port 70000        | --port: expected 1 to
       cluster stop --directory D                      | holds no cluster
       init --directory D --servers 3                  | expected host:port

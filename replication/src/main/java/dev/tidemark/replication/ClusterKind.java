@@ -14,6 +14,11 @@ public enum ClusterKind {
 
   public static final int MIN_VOTER_COUNT = 3;
 
+  /** Returns whether {@code members} have four voters, of which any three elect without markers. */
+  public static boolean hasFourVoters(List<Member> members) {
+    return members.stream().filter(Member::voter).count() == 4;
+  }
+
   /** Returns the kind of a cluster that is created with {@code members}. */
   public static ClusterKind forFoundingMembers(List<Member> members) {
     return members.size() == 1 ? STANDALONE : REPLICATED;

@@ -73,6 +73,14 @@ public interface ReplicatedLog extends AutoCloseable {
   /** On the leader, hands leadership to the voter {@code memberId}. */
   CompletableFuture<Void> transferLeadership(int memberId);
 
+  /**
+   * Announces a clean shutdown to the other voters, and deposits this server's disk marker with one
+   * if they could not verify it after a reboot. Only {@link #close} may follow the result.
+   */
+  default CompletableFuture<Void> prepareShutdown() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   @Override
   void close();
 }

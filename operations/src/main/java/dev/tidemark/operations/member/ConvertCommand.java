@@ -59,7 +59,7 @@ final class ConvertCommand extends OfflineCommand {
     if (!ClusterKind.REPLICATED.allowsMembers(members)) {
       throw new CommandException(
           ExitCode.USAGE,
-          "--servers: a replicated cluster needs 3 or 5 servers, not " + members.size());
+          "--servers: a replicated cluster needs 3 to 5 servers, not " + members.size());
     }
     InetSocketAddress retiredAddress = Addresses.resolve(retired.clientAddress());
     // An old disk of the retired server would serve the clients that are given only this address.

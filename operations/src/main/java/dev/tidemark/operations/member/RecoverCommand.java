@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import java.util.Set;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
@@ -37,6 +38,7 @@ final class RecoverCommand extends OfflineCommand {
 
   @Mixin private DataLossOption dataLoss;
   @Mixin private NewClusterOptions cluster;
+  @Mixin private DiscardedVotersOption discardedVoters;
 
   @Option(
       names = "--directory",
@@ -65,6 +67,12 @@ final class RecoverCommand extends OfflineCommand {
     List<Member> lostMembers = listLostMembers(config, directory);
     if (lostMembers.isEmpty()) {
       return createSuccessor(config, directory, lostMembers, () -> {});
+    }
+    if (!directory.hasInterruptedRecovery()) {
+      try (OfflineLog log = directory.openOfflineLog(config)) {
+        List<Member> members = log.getMembers().isEmpty() ? config.getMembers() : log.getMembers();
+        discardedVoters.checkRemainingVoters(members, Set.of(config.getSelf().id()));
+      }
     }
     checkAuthority(config);
     Duration expiry = config.get(Settings.MARKER_EXPIRY);

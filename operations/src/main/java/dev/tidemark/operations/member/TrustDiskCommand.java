@@ -22,7 +22,8 @@ import picocli.CommandLine.Mixin;
 final class TrustDiskCommand extends OfflineCommand {
   private static final String RISK =
       "If this disk was restored from a snapshot or an old copy, or lost synced writes, saved commits may be lost."
-          + " If it is the disk that this server last wrote, nothing is lost.";
+          + " If it is the disk that this server last wrote, nothing is lost."
+          + " Prefer to start an empty server with the missing voter's configuration at its address, which needs no override.";
 
   @Mixin private DataLossOption dataLoss;
 

@@ -60,7 +60,7 @@ class SuccessorClusterTest {
       assertThat(source.getServerIndexes()).containsExactly(0);
       runConvert(IN_USE, source, findAddresses(3));
       source.killServer(0);
-      assertThat(runConvert(USAGE, source, findAddresses(1))).contains("3 or 5 servers");
+      assertThat(runConvert(USAGE, source, findAddresses(1))).contains("3 to 5 servers");
       assertThat(
               runConvert(
                   USAGE,

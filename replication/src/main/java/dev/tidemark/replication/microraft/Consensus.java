@@ -32,8 +32,11 @@ interface Consensus {
   /** On the leader, appends an entry, or returns false if that must be tried again later. */
   boolean tryAppend(Entry.Kind kind, byte[] payload);
 
-  /** On the leader, reports that a verified voter, or the leader, durably holds {@code index}. */
+  /** On the leader, reports that a voter which counts durably holds {@code index}. */
   void reportMatch(int memberId, long index);
+
+  /** On a leader of an even number of voters, forgets the followers' uncommitted matches. */
+  void discardMatches();
 
   /** On the leader, counts {@code memberId} as reachable now. */
   void reportContact(int memberId);

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.Consensus.Role;
@@ -46,6 +47,7 @@ final class Elections {
   /** The process of each voter that granted its latest pre-vote, and so precedes the candidacy. */
   private final Map<Integer, Long> processIdsByVoter = new HashMap<>();
 
+  private Map<Integer, Long> processIdsBeforeCandidacy = Map.of();
   private @Nullable VoteRequest handledRequest;
   private int candidacyTerm;
   private int undecidedElectionCount;
@@ -128,6 +130,7 @@ final class Elections {
       }
     } else if (request.term() != candidacyTerm) {
       candidacyTerm = request.term();
+      processIdsBeforeCandidacy = Map.copyOf(processIdsByVoter);
       context.getGate().startCandidacy(fence.createNonce());
       onVoteCast(request);
       if (!request.sticky()) {
@@ -245,6 +248,12 @@ final class Elections {
     }
   }
 
+  /** The election of a leadership transfer has no pre-vote, so the leader names the processes. */
+  void onTimeoutNow(Member sender, TimeoutNow request) {
+    processIdsByVoter.putAll(request.processIdsByMember());
+    context.getConsensus().handleMessage(sender, request);
+  }
+
   private void recordEmptyLog(int voterId, Set<Integer> voterIds) {
     context.getGate().recordEmptyLog(voterId);
     if (!context.getGate().hasMajorityOfLogs(voterIds) && !reportedEmptyLogs) {
@@ -284,12 +293,24 @@ final class Elections {
         recordEmptyLog(id, voterIds);
       }
     }
-    Set<Integer> quorum =
-        reply.preVote()
-            ? context.getGate().onPreVoteGranted(id, reply.nonce(), voterIds)
-            : context.getGate().onVoteGranted(id, reply.nonce(), voterIds);
-    for (int voterId : quorum) {
+    for (int voterId : findQuorum(id, reply, voterIds)) {
       consensus.countVote(voterId, reply);
     }
+  }
+
+  private Set<Integer> findQuorum(int voterId, VoteReply reply, Set<Integer> voterIds) {
+    // Another candidate may have the four-voter rule enabled although this one has not.
+    if (!reply.preVote()
+        && voterIds.size() == 4
+        && !Objects.equals(processIdsBeforeCandidacy.get(voterId), reply.processId())) {
+      return Set.of();
+    }
+    RejoinGate gate = context.getGate();
+    if (FourVoterRule.isEnabled(context)) {
+      return gate.onFourVoterGrant(voterId, reply, voterIds);
+    }
+    return reply.preVote()
+        ? gate.onPreVoteGranted(voterId, reply.nonce(), voterIds)
+        : gate.onVoteGranted(voterId, reply.nonce(), voterIds);
   }
 }

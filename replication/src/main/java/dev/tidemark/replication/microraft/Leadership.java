@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.function.IntPredicate;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
@@ -38,6 +39,8 @@ final class Leadership {
   /** The voters that have confirmed this leader since {@link #checkPromotionQuorum} last ran. */
   private final Set<Integer> contactedIds = new HashSet<>();
 
+  private final FourVoterRule fourVoterRule;
+  private boolean hasFourVoters;
   private int failedQuorumCheckCount;
   private long streamsMembersIndex = -1;
   private @Nullable MembershipChange change;
@@ -54,6 +57,7 @@ final class Leadership {
     this.selfId = selfId;
     consensus = context.getConsensus();
     term = consensus.getTerm();
+    fourVoterRule = new FourVoterRule(context);
     updateStreams();
   }
 
@@ -130,7 +134,7 @@ final class Leadership {
 
   private boolean isCurrentThrough(int memberId, long index) {
     if (memberId == selfId) {
-      return context.getLog().getDurableIndex() >= index;
+      return context.getGate().isVerified() && context.getLog().getDurableIndex() >= index;
     }
     FollowerStream stream = streams.get(memberId);
     return stream != null && stream.isCaughtUp() && stream.getAcknowledgedIndex() >= index;
@@ -151,6 +155,17 @@ final class Leadership {
     }
   }
 
+  /**
+   * Of four voters, only acknowledgments that follow a process's start count together with its own.
+   * An earlier one may be from a disk that was lost before that process's disk was.
+   */
+  void onNewProcess(int memberId) {
+    if (hasFourVoters && consensus.isVoter(memberId)) {
+      consensus.discardMatches();
+      listVoterStreams().forEach(FollowerStream::requestAcknowledgment);
+    }
+  }
+
   /** Handles a reply of this term. */
   void onReply(Member sender, AppendReply reply) {
     int id = sender.id();
@@ -166,11 +181,11 @@ final class Leadership {
     if (!consensus.isVoter(id)) {
       return;
     }
-    boolean verified = reply.nonce() == PeerMessage.VERIFIED;
-    if (verified && reply.accepted()) {
+    boolean counts = reply.nonce() == PeerMessage.VERIFIED || FourVoterRule.isEnabled(context);
+    if (counts && reply.accepted() && !(hasFourVoters && stream.isOutdated(reply))) {
       reportMatch(id, reply.index());
     }
-    if (verified || gate.isExempt(id)) {
+    if (counts || gate.isExempt(id)) {
       consensus.reportContact(id);
       contactedIds.add(id);
     }
@@ -200,12 +215,17 @@ final class Leadership {
 
   /** Reports the leader's own durable entries and appends the waiting ones. */
   void advanceLog() {
-    reportMatch(selfId, context.getLog().getDurableIndex());
+    long durableIndex = context.getLog().getDurableIndex();
+    reportMatch(selfId, durableIndex);
+    context.getGate().advanceLeaderVerification(term, consensus.getCommitIndex(), durableIndex);
     if (resigned || (transfer != null && transfer.advanceTransfer())) {
       return;
     }
     transfer = null;
     appendBarrier();
+    if (hasFourVoters && (change == null || !change.changesVoters())) {
+      fourVoterRule.enableIfComplete(this::isMemberCurrent);
+    }
     if (change != null) {
       advanceChange(change);
     }
@@ -236,7 +256,9 @@ final class Leadership {
       completionIndex = consensus.getLastIndex();
     }
     List<Member> step = pending.findNextStep(committed.members(), this::isMemberStillCurrent);
-    if (step != null && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
+    IntPredicate holdsSwitch =
+        id -> !pending.keepsVoter(id) || isCurrentThrough(id, fourVoterRule.getLastSwitchIndex());
+    if (step != null && fourVoterRule.prepareStep(step, holdsSwitch) && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
       // A read replica's replies are not counted, so the leader could find its enlarged quorum
       // silent, and step down.
       step.stream()
@@ -286,6 +308,7 @@ final class Leadership {
       return;
     }
     streamsMembersIndex = membersIndex;
+    hasFourVoters = consensus.listVoterIds().size() == 4;
     for (int id : List.copyOf(streams.keySet())) {
       if (!consensus.isMember(id)) {
         context.runOnRaftThread(Objects.requireNonNull(streams.remove(id))::close);

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,9 +48,8 @@ final class LeadershipTransfer {
       triggered = true;
       progressNanos = context.getNanos();
       int lastTerm = context.getLog().getTail().getTerm(lastIndex);
-      context
-          .getNetwork()
-          .sendMessage(target.getFollower(), new TimeoutNow(term, lastTerm, lastIndex));
+      PeerNetwork network = context.getNetwork();
+      network.sendMessage(target.getFollower(), new TimeoutNow(term, lastTerm, lastIndex, network.getProcessIds()));
     }
     if (context.getNanos() - progressNanos < timeoutNanos && (triggered || target.isCaughtUp())) {
       return true;

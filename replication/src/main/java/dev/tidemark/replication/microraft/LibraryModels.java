@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.DepositMessage;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
@@ -167,7 +168,9 @@ final class LibraryModels {
               .setTerm(reply.term())
               .setGranted(reply.granted())
               .build();
-      case TimeoutNow(int term, int lastTerm, long lastIndex) ->
+      case DepositMessage _ ->
+          throw new IllegalArgumentException(message + " is not a message of Raft");
+      case TimeoutNow(int term, int lastTerm, long lastIndex, _) ->
           FACTORY
               .createTriggerLeaderElectionRequestBuilder()
               .setGroupId(GROUP_ID)

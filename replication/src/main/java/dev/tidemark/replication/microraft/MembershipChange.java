@@ -120,6 +120,14 @@ final class MembershipChange {
     return result.isDone();
   }
 
+  boolean changesVoters() {
+    return changesVoters;
+  }
+
+  boolean keepsVoter(int memberId) {
+    return stayingVoters.stream().anyMatch(voter -> voter.id() == memberId);
+  }
+
   void fail(String reason) {
     result.completeExceptionally(new IllegalStateException(reason));
   }

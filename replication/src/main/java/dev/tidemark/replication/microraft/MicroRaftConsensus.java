@@ -57,7 +57,7 @@ final class MicroRaftConsensus implements Consensus {
   private final RaftNodeImpl node;
   private final RaftState state;
 
-  /** The highest index that each voter has acknowledged in {@link #matchTerm} while verified. */
+  /** The highest index that each voter has acknowledged in {@link #matchTerm}, and that counts. */
   private final Map<Integer, Long> matchIndexes = new HashMap<>();
 
   private int matchTerm;
@@ -139,6 +139,11 @@ final class MicroRaftConsensus implements Consensus {
       passOnMatches();
       node.tryAdvanceCommitIndex();
     }
+  }
+
+  @Override
+  public void discardMatches() {
+    matchIndexes.clear();
   }
 
   /**

@@ -328,6 +328,14 @@ public final class MicroRaftLog implements ReplicatedLog {
     return runAsLeader((leadership, result) -> leadership.transferLeadership(memberId, result));
   }
 
+  @Override
+  public CompletableFuture<Void> prepareShutdown() {
+    Parts started = getParts();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    started.thread().execute(() -> started.driver().prepareShutdown(() -> result.complete(null)));
+    return result.acceptEitherAsync(closed, _ -> {}, started.callbackExecutor());
+  }
+
   private CompletableFuture<Void> runAsLeader(LeaderTask task) {
     Parts started = getParts();
     CompletableFuture<Void> result = new CompletableFuture<>();

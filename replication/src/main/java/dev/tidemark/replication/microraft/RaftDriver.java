@@ -1,5 +1,10 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
+import dev.tidemark.replication.microraft.peer.DepositMessage;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.DivergedLogException;
@@ -47,6 +52,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   /** Null on a standalone server, which no peer could verify again. */
   private final @Nullable MarkerExpiry markerExpiry;
 
+  private final MarkerDeposit deposit;
+  private final MarkerWithdrawal withdrawal;
   private final Handover handover;
   private final Elections elections;
   private final Acknowledger acknowledger;
@@ -101,6 +108,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         isStandalone()
             ? null
             : new MarkerExpiry(this, fence, settings, environment.log().hostClock());
+    deposit = new MarkerDeposit(this, thread, settings, fence.getProcessId());
+    withdrawal = new MarkerWithdrawal(this, settings.memberId(), fence.getProcessId());
     acknowledger = new Acknowledger(this, applier);
     LibraryStore store = new LibraryStore(this, fence, isStandalone());
     consensus = new MicroRaftConsensus(this, settings, clock, elections, acknowledger, store);
@@ -111,9 +120,18 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     if (!verified) {
       LOG.info("Member {} is unverified until it has rejoined the cluster", settings.memberId());
     }
-    consensus.start();
+    withdrawal.start();
     if (markerExpiry != null) {
       markerExpiry.startRenewals();
+    }
+  }
+
+  /** See {@link MarkerDeposit#prepareShutdown}. */
+  void prepareShutdown(Runnable onReady) {
+    if (isStandalone()) {
+      onReady.run();
+    } else {
+      deposit.prepareShutdown(onReady);
     }
   }
 
@@ -178,6 +196,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       thread.fail(new MemberRemovedException(settings.memberId()));
       return false;
     }
+    deposit.onHello(peer);
     return hello.acceptsPeer(peer);
   }
 
@@ -193,11 +212,21 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
 
   private void handleMessage(Member sender, PeerMessage message) throws IOException {
     checkForPause();
+    if (withdrawal.isPending() && !(message instanceof DepositMessage)) {
+      if (message instanceof Append || message instanceof Manifest) {
+        withdrawal.onLeaderContact();
+      }
+      return;
+    }
     Leadership leading = findLeadership();
     switch (message) {
+      case StopNotice notice -> deposit.onNotice(sender, notice);
+      case StopReply reply -> deposit.onReply(sender, reply);
+      case WithdrawalRequest request -> deposit.onWithdrawal(sender, request);
+      case WithdrawalReply reply -> withdrawal.onReply(sender, reply);
       case VoteRequest request -> elections.onRequest(sender, request);
       case VoteReply reply -> elections.onReply(sender, reply);
-      case TimeoutNow request -> consensus.handleMessage(sender, request);
+      case TimeoutNow request -> elections.onTimeoutNow(sender, request);
       case Append append -> {
         checkHistory(append);
         acknowledger.recordSerial(append);
@@ -288,6 +317,13 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   @Override
   public void onReadComplete() {
     thread.runGuarded(this::finishEvent);
+  }
+
+  @Override
+  public void onNewProcess(int memberId) {
+    if (leadership != null) {
+      leadership.onNewProcess(memberId);
+    }
   }
 
   @Override

@@ -73,6 +73,11 @@ final class RaftThread {
     return stopped.get();
   }
 
+  /** Ends all events and messages, as a failure does. {@link #stop} must follow. */
+  void halt() {
+    stopped.set(true);
+  }
+
   /** Closes the connections and waits for the running tasks. */
   void stop() {
     stopped.set(true);

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import static dev.tidemark.replication.microraft.peer.PeerMessage.VERIFIED;
 
 import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
@@ -28,7 +29,7 @@ import java.util.function.IntPredicate;
  * </ol>
  *
  * <p>So every quorum of verified voters includes one that holds the barrier, which {@link
- * DiskFence} relies on.
+ * DiskFence} relies on. The {@link FourVoterRule} replaces the first two conditions.
  *
  * <p>{@code models/rejoin.pml} checks the rule. This class has no I/O and belongs to the Raft
  * thread.
@@ -77,6 +78,11 @@ final class RejoinGate {
   void revokeVerification(long newNonce) {
     nonce = newNonce;
     admissionIndex = 0;
+  }
+
+  /** Verifies a server that has taken no part in Raft since a peer proved its disk. */
+  void markVerified() {
+    nonce = VERIFIED;
   }
 
   void startPreVote() {
@@ -136,6 +142,16 @@ final class RejoinGate {
     return new TreeSet<>(votes.keySet());
   }
 
+  /** Returns the voters that Raft may now count under the {@link FourVoterRule}. */
+  Set<Integer> onFourVoterGrant(int voterId, VoteReply reply, Set<Integer> voterIds) {
+    Map<Integer, Long> grants = reply.preVote() ? preVotes : votes;
+    if (!reply.emptyLog()) {
+      grants.put(voterId, reply.nonce());
+    }
+    long grantCount = voterIds.stream().filter(id -> id == selfId || grants.containsKey(id)).count();
+    return grantCount > voterIds.size() / 2 ? new TreeSet<>(grants.keySet()) : Set.of();
+  }
+
   private boolean hasVerifiedMajority(Map<Integer, Long> grants, Set<Integer> voterIds) {
     long voteCount =
         voterIds.stream()
@@ -157,6 +173,15 @@ final class RejoinGate {
       verifications.remove(followerId);
     } else if (known == null || known.admission().nonce() != followerNonce) {
       startVerification(followerId, followerNonce, false);
+    }
+  }
+
+  /** Lets a leader that the {@link FourVoterRule} has elected rejoin as its followers do. */
+  void advanceLeaderVerification(int term, long commitIndex, long durableIndex) {
+    if (!isVerified()) {
+      onFollowerReply(selfId, nonce);
+      onAdmission(term, getAdmission(selfId, commitIndex, durableIndex));
+      onDurableMatch(term, durableIndex);
     }
   }
 
@@ -209,7 +234,7 @@ final class RejoinGate {
     admissionIndex = !isVerified() && admission.nonce() == nonce ? admission.index() : 0;
   }
 
-  /** Returns whether this unverified server's barrier is committed, and therefore without it. */
+  /** Returns whether this unverified server's barrier is committed. */
   boolean isAdmissionCommitted(long commitIndex) {
     return !isVerified() && admissionIndex > 0 && admissionIndex <= commitIndex;
   }

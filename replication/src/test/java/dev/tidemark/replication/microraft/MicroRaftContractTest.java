@@ -23,6 +23,7 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.VoteResponse;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -66,9 +67,9 @@ class MicroRaftContractTest {
   @Test
   void startsTheElectionOfATransferOnlyWithTheWholeLog() {
     library.receiveEntries(1, 0);
-    library.receive(1, new TimeoutNow(1, 1, 2));
+    library.receive(1, new TimeoutNow(1, 1, 2, Map.of()));
     assertThat(state.role()).isEqualTo(RaftRole.FOLLOWER);
-    library.receive(1, new TimeoutNow(1, 1, 1));
+    library.receive(1, new TimeoutNow(1, 1, 1, Map.of()));
     assertThat(
             library.listSent(2, io.microraft.model.message.VoteRequest.class).getLast().isSticky())
         .isFalse();
@@ -251,7 +252,7 @@ class MicroRaftContractTest {
   void removedServerCountsItsOwnVote() {
     List<Member> others = LibraryNode.createMembers(4, 0).subList(1, 4);
     library.receiveBatch(1, new Batch(0, 0, 0, List.of(Entry.createMembers(1, 1, others))));
-    library.receive(1, new TimeoutNow(1, 1, 1));
+    library.receive(1, new TimeoutNow(1, 1, 1, Map.of()));
     library.receive(2, new VoteReply(2, false, true, 0, 0, false, 0));
     assertThat(state.role()).isEqualTo(RaftRole.LEADER);
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft;
 
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
@@ -31,6 +33,21 @@ final class SimulatedLogCluster extends FaultyCluster {
 
   void closeConnectionsTo(Node node) {
     runtime.getNetwork().closeConnectionsTo(node.getMember().id());
+  }
+
+  /** Stops the servers cleanly and at the same time. */
+  void shutDown(Node... nodes) {
+    List<CompletableFuture<Void>> results =
+        Stream.of(nodes).map(node -> node.getLog().prepareShutdown()).toList();
+    runtime.waitUntil(
+        "the logs may close", () -> results.stream().allMatch(CompletableFuture::isDone));
+    Stream.of(nodes).forEach(this::stop);
+  }
+
+  /** Starts a stopped server without its marker. */
+  void startAfterReboot(Node node) throws IOException {
+    clearMarker(node);
+    node.start(false);
   }
 
   void trustDisk(Node node) throws IOException {

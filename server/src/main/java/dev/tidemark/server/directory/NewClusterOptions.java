@@ -29,13 +29,13 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 public final class NewClusterOptions {
   private static final int PEER_PORT_OFFSET = 100;
-  private static final Set<Integer> VOTER_COUNTS = Set.of(1, 3, 5);
+  private static final Set<Integer> VOTER_COUNTS = Set.of(1, 3, 4, 5);
 
   @Option(
       names = "--servers",
       paramLabel = "HOST:PORT,...",
       description =
-          "Client addresses of one standalone server, or of the 3 or 5 voters of a replicated cluster. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
+          "Client addresses of one standalone server, or of the 3 to 5 voters of a replicated cluster. Each also uses PORT+100, for replication. Default: 127.0.0.1:7400.")
   private @Nullable String servers;
 
   @Option(
@@ -149,7 +149,7 @@ public final class NewClusterOptions {
   public static void checkVoterCount(int voterCount) {
     if (!VOTER_COUNTS.contains(voterCount)) {
       throw new CommandException(
-          ExitCode.USAGE, "--servers: expected 1, 3 or 5 servers, not " + voterCount);
+          ExitCode.USAGE, "--servers: expected 1, 3, 4 or 5 servers, not " + voterCount);
     }
   }
 

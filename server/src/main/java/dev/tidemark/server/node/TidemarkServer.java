@@ -74,6 +74,7 @@ public final class TidemarkServer implements AutoCloseable {
   }
 
   private static final Duration DISK_SPACE_INTERVAL = Duration.ofMillis(20);
+  private static final Duration LOG_SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
   private static final int SPACE_RESERVE_DIVISOR = 4;
 
   private final Resources resources = new Resources();
@@ -211,16 +212,24 @@ public final class TidemarkServer implements AutoCloseable {
 
   /**
    * Hands over its clients and primary role, takes a last checkpoint, so that the next start
-   * replays little, and releases everything.
+   * replays little, deposits its disk marker if necessary, and releases everything.
    */
   @Override
   public void close() {
     spaceWaits.close();
     if (closed.compareAndSet(false, true) && !failure.isDone()) {
+      resources.add(this::prepareLogShutdown);
       resources.add(() -> getCore().takeCheckpoint());
       resources.add(memberCommands::prepareShutdown);
     }
     resources.close();
+  }
+
+  /** A stalled or failed log must not prevent the shutdown. */
+  private void prepareLogShutdown() {
+    CompletableFuture.anyOf(node.log().prepareShutdown(), failure)
+        .completeOnTimeout(null, LOG_SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private synchronized void reportFailure(DataDirectory directory, Throwable cause) {

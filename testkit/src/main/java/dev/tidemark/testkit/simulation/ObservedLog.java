@@ -75,6 +75,11 @@ record ObservedLog(ReplicatedLog log, Consumer<byte[]> observer) implements Repl
   }
 
   @Override
+  public CompletableFuture<Void> prepareShutdown() {
+    return log.prepareShutdown();
+  }
+
+  @Override
   public void close() {
     log.close();
   }

@@ -1,5 +1,12 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tidemark.protocol.VersionRange;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
@@ -50,6 +57,10 @@ final class PeerCodec {
   private static final int VOTE_REQUEST = 4;
   private static final int VOTE_REPLY = 5;
   private static final int TIMEOUT_NOW = 6;
+  private static final int STOP_NOTICE = 7;
+  private static final int STOP_REPLY = 8;
+  private static final int WITHDRAWAL_REQUEST = 9;
+  private static final int WITHDRAWAL_REPLY = 10;
 
   private PeerCodec() {}
 
@@ -163,8 +174,18 @@ final class PeerCodec {
         frame.writeBoolean(preVote).writeBoolean(granted).writeLong(nonce).writeLong(processId);
         frame.writeBoolean(emptyLog).writeLong(unanimousIndex);
       }
-      case TimeoutNow(int term, int lastTerm, long lastIndex) ->
-          frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
+      case TimeoutNow(int term, int lastTerm, long lastIndex, Map<Integer, Long> processIds) -> {
+        frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
+        frame.writeShort(processIds.size());
+        new TreeMap<>(processIds).forEach((id, processId) -> frame.writeInt(id).writeLong(processId));
+      }
+      case StopNotice(long token) -> frame.writeByte(STOP_NOTICE).writeInt(0).writeLong(token);
+      case StopReply(boolean holdsToken, boolean stopping) ->
+          frame.writeByte(STOP_REPLY).writeInt(0).writeBoolean(holdsToken).writeBoolean(stopping);
+      case WithdrawalRequest(long token, long processId) ->
+          frame.writeByte(WITHDRAWAL_REQUEST).writeInt(0).writeLong(token).writeLong(processId);
+      case WithdrawalReply(boolean returned) ->
+          frame.writeByte(WITHDRAWAL_REPLY).writeInt(0).writeBoolean(returned);
     }
     return finishFrame(frame);
   }
@@ -223,9 +244,21 @@ final class PeerCodec {
               frame.readLong(),
               frame.readBoolean(),
               frame.readLong());
-      case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong());
+      case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong(), readProcessIds(frame));
+      case STOP_NOTICE -> new StopNotice(frame.readLong());
+      case STOP_REPLY -> new StopReply(frame.readBoolean(), frame.readBoolean());
+      case WITHDRAWAL_REQUEST -> new WithdrawalRequest(frame.readLong(), frame.readLong());
+      case WITHDRAWAL_REPLY -> new WithdrawalReply(frame.readBoolean());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };
+  }
+
+  private static Map<Integer, Long> readProcessIds(ByteBuf frame) {
+    Map<Integer, Long> processIds = new HashMap<>();
+    for (int count = frame.readUnsignedShort(); count > 0; count--) {
+      processIds.put(frame.readInt(), frame.readLong());
+    }
+    return processIds;
   }
 
   private static void checkVersions(VersionRange remote) {

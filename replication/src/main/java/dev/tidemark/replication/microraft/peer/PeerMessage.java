@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.peer;
 
+import java.util.Map;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
 
@@ -8,7 +9,7 @@ import dev.tidemark.replication.microraft.store.CommitPoint;
  * the sender's random number for this start, or {@link #VERIFIED}. A {@code generation} counts the
  * restarts of the leader's stream to one follower, so that it can ignore outdated rejections.
  */
-public sealed interface PeerMessage {
+public sealed interface PeerMessage permits PeerMessage.Append, PeerMessage.Manifest, PeerMessage.AppendReply, PeerMessage.VoteRequest, PeerMessage.VoteReply, PeerMessage.TimeoutNow, DepositMessage {
   long VERIFIED = 0;
 
   int term();
@@ -160,6 +161,11 @@ public sealed interface PeerMessage {
       long unanimousIndex)
       implements PeerMessage {}
 
-  /** Asks a follower whose log ends at the given position to start an election. */
-  record TimeoutNow(int term, int lastTerm, long lastIndex) implements PeerMessage {}
+  /**
+   * Asks a follower whose log ends at the given position to start an election.
+   *
+   * @param processIdsByMember the processes that the leader knows, which precede that election
+   */
+  record TimeoutNow(int term, int lastTerm, long lastIndex, Map<Integer, Long> processIdsByMember)
+      implements PeerMessage {}
 }

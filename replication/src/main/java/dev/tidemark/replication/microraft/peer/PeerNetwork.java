@@ -1,5 +1,7 @@
 package dev.tidemark.replication.microraft.peer;
 
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
@@ -63,6 +65,9 @@ public final class PeerNetwork {
     /** Ends a burst of messages. */
     void onReadComplete();
 
+    /** Precedes {@link #onConnected} if another process than before answers at the address. */
+    default void onNewProcess(int memberId) {}
+
     /** Reports a new connection for requests; earlier requests may be lost. */
     void onConnected(int memberId);
 
@@ -107,6 +112,19 @@ public final class PeerNetwork {
       transport.connect(target.peerAddress(), link);
     }
     return link.peer != null && !link.closed;
+  }
+
+  /** Returns whether the last connection to {@code memberId} was refused or has closed. */
+  public boolean hasConnectionFailed(int memberId) {
+    Link link = outboundLinks.get(memberId);
+    return link != null && link.closed;
+  }
+
+  /** Returns this process, and the one that last answered at each address, by member ID. */
+  public Map<Integer, Long> getProcessIds() {
+    Map<Integer, Long> processIds = new HashMap<>(processIdsByMember);
+    processIds.put(settings.memberId(), handler.getHello().processId());
+    return processIds;
   }
 
   public void sendMessage(Member target, PeerMessage message) {
@@ -169,7 +187,7 @@ public final class PeerNetwork {
   }
 
   private static boolean isReply(PeerMessage message) {
-    return message instanceof AppendReply || message instanceof VoteReply;
+    return message instanceof AppendReply || message instanceof VoteReply || message instanceof StopReply || message instanceof WithdrawalReply;
   }
 
   /** One connection. {@code target} is null if the peer opened it. */
@@ -302,7 +320,10 @@ public final class PeerNetwork {
         return;
       }
       peer = hello;
-      processIdsByMember.put(member.id(), hello.processId());
+      Long formerProcessId = processIdsByMember.put(member.id(), hello.processId());
+      if (!Objects.equals(formerProcessId, hello.processId())) {
+        handler.onNewProcess(member.id());
+      }
       if (waitingRequest != null) {
         writeMessage(waitingRequest);
       }

@@ -31,12 +31,12 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * version:i64 incarnation:i64 stateWriteCounter:i64 logWriteCounter:i64 index:i64
- * renewalMonotonicNanos:i64 renewalWallMillis:i64 logDirectory:utf8
+ * renewalMonotonicNanos:i64 renewalWallMillis:i64 (memberId:i32 token:i64){8} logDirectory:utf8
  * </pre>
  *
  * <p>A positive {@code index} is the membership index that release 0.1 wrote, and a negative one
  * the negated {@linkplain DurableLog#getUnanimousIndex unanimous index}. Version 2, of releases 0.1
- * to 0.3, has no time of renewal.
+ * to 0.3, has neither a time of renewal nor tokens. A token is that of a peer's {@link Deposit}.
  */
 final class DiskMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMarker.class);
@@ -44,7 +44,10 @@ final class DiskMarker implements AutoCloseable {
   private static final long FORMAT_VERSION = 3;
   private static final long UNDATED_FORMAT_VERSION = 2;
   private static final int RENEWAL_OFFSET = 40;
-  private static final int HEADER_BYTES = 56;
+  private static final int TOKENS_OFFSET = 56;
+  private static final int TOKEN_SLOT_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int HEADER_BYTES = TOKENS_OFFSET + 8 * TOKEN_SLOT_BYTES;
+  private static final long NO_TOKEN = 0;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rwx------");
 
@@ -196,7 +199,66 @@ final class DiskMarker implements AutoCloseable {
   /** Stops publishing the counters, and returns whether there was a marker. */
   synchronized boolean deleteMarker() throws IOException {
     active = false;
+    fileContent.put(TOKENS_OFFSET, new byte[HEADER_BYTES - TOKENS_OFFSET]);
     return deleteFile();
+  }
+
+  /** Takes over the tokens of the previous process, whose marker must be unexpired. */
+  synchronized void resumeTokens() throws IOException {
+    ByteBuffer content = readOwnMarker();
+    if (content != null) {
+      fileContent.put(TOKENS_OFFSET, content, TOKENS_OFFSET, HEADER_BYTES - TOKENS_OFFSET);
+    }
+  }
+
+  /** Replaces the token of {@code memberId}. Returns false if inactive, or if no slot is free. */
+  synchronized boolean holdToken(int memberId, long token) throws IOException {
+    int offset = findTokenSlot(memberId);
+    if (active && offset >= 0) {
+      fileContent.putInt(offset, memberId);
+      writeCounter(offset + Integer.BYTES, token);
+    }
+    return active && offset >= 0;
+  }
+
+  /** Removes the token of {@code memberId} if it is {@code token}, and returns whether it was. */
+  synchronized boolean removeToken(int memberId, long token) throws IOException {
+    int offset = findTokenSlot(memberId);
+    boolean isHeld = offset >= 0 && token != NO_TOKEN && getToken(offset) == token;
+    if (isHeld) {
+      writeCounter(offset + Integer.BYTES, NO_TOKEN);
+    }
+    return isHeld;
+  }
+
+  /** Frees the slots of the members that are not in {@code memberIds}. */
+  synchronized void retainTokens(Set<Integer> memberIds) throws IOException {
+    for (int offset = TOKENS_OFFSET; offset < HEADER_BYTES; offset += TOKEN_SLOT_BYTES) {
+      if (!memberIds.contains(fileContent.getInt(offset))) {
+        writeCounter(offset + Integer.BYTES, NO_TOKEN);
+      }
+    }
+  }
+
+  /** Returns the offset of the token of {@code memberId}, else that of a free slot, else -1. */
+  private int findTokenSlot(int memberId) {
+    int freeOffset = -1;
+    for (int offset = TOKENS_OFFSET; offset < HEADER_BYTES; offset += TOKEN_SLOT_BYTES) {
+      if (getToken(offset) == NO_TOKEN) {
+        freeOffset = offset;
+      } else if (fileContent.getInt(offset) == memberId) {
+        return offset;
+      }
+    }
+    return freeOffset;
+  }
+
+  private long getToken(int slotOffset) {
+    return fileContent.getLong(slotOffset + Integer.BYTES);
+  }
+
+  synchronized long getLogWriteCounter() {
+    return fileContent.getLong(24);
   }
 
   /** Publishes the counters from now on. */

@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import java.util.Set;
 import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
@@ -146,7 +147,10 @@ public final class DurableLog implements AutoCloseable {
     if (proven) {
       recordUnanimousIndex(marker.readUnanimousIndex());
     }
-    if (!proven || !verifiedAtStart) {
+    Deposit deposit = stateFile.findDeposit();
+    if (deposit != null && intact && !isEmpty && scan.writeCounter() >= deposit.logWriteCounter()) {
+      recordUnanimousIndex(deposit.unanimousIndex());
+    } else if (!proven || !verifiedAtStart) {
       stateFile.saveDiskStatus(
           diskStatus == DiskStatus.TRUSTED ? DiskStatus.MEMBER : diskStatus,
           environment.random().nextLong());
@@ -197,6 +201,7 @@ public final class DurableLog implements AutoCloseable {
       return false;
     }
     renewalTime = markerTime;
+    marker.resumeTokens();
     return true;
   }
 
@@ -409,6 +414,33 @@ public final class DurableLog implements AutoCloseable {
     markedVerified = false;
     marker.deleteMarker();
     stateFile.saveDiskStatus(stateFile.getDiskStatus(), environment.random().nextLong());
+  }
+
+  /**
+   * Replaces the marker with a {@link Deposit}. Peer {@code holderId} must hold {@code token}
+   * already, and this server must neither vote nor acknowledge afterwards.
+   */
+  public void depositMarker(int holderId, long token) throws IOException {
+    awaitDurable();
+    markedVerified = false;
+    stateFile.saveDeposit(
+        new Deposit(holderId, token, marker.getLogWriteCounter(), unanimousIndex),
+        environment.random().nextLong());
+    marker.deleteMarker();
+  }
+
+  /**
+   * Keeps a peer's {@code token} for as long as this server stays verified, and returns whether it
+   * does. Drops the tokens of members that are not in {@code voterIds}.
+   */
+  public boolean holdToken(int memberId, long token, Set<Integer> voterIds) throws IOException {
+    marker.retainTokens(voterIds);
+    return marker.holdToken(memberId, token);
+  }
+
+  /** Returns whether this server held {@code token}, which it does not afterwards. */
+  public boolean removeToken(int memberId, long token) throws IOException {
+    return marker.removeToken(memberId, token);
   }
 
   public StateFile getStateFile() {

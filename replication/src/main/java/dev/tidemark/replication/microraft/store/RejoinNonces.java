@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * The nonce with which each member last rejoined, which tells its current disk from those that it
- * had before. A barrier's payload holds the new ones: {@code (memberId:i32 nonce:i64)*}.
+ * had before. A barrier's payload holds the new ones: {@code (memberId:i32 nonce:i64)*}. A reserved
+ * ID holds the switch of the four-voter rule, which so survives purges and manifests too.
  */
 public record RejoinNonces(Map<Integer, Long> noncesById) {
   public static final RejoinNonces EMPTY = new RejoinNonces(Map.of());
@@ -21,8 +22,19 @@ public record RejoinNonces(Map<Integer, Long> noncesById) {
 
   static final int BYTES_PER_MEMBER = Integer.BYTES + Long.BYTES;
 
+  private static final int FOUR_VOTER_SWITCH_ID = Integer.MIN_VALUE;
+
   public RejoinNonces {
     noncesById = Map.copyOf(noncesById);
+  }
+
+  /** Returns the content of a barrier that enables or disables the four-voter rule. */
+  public static RejoinNonces createFourVoterSwitch(boolean enabled) {
+    return new RejoinNonces(Map.of(FOUR_VOTER_SWITCH_ID, enabled ? 1 : NO_NONCE));
+  }
+
+  public boolean enablesFourVoterRule() {
+    return getNonce(FOUR_VOTER_SWITCH_ID) != NO_NONCE;
   }
 
   public long getNonce(int memberId) {
@@ -39,7 +51,7 @@ public record RejoinNonces(Map<Integer, Long> noncesById) {
       result.putAll(readFrom(Unpooled.wrappedBuffer(entry.payload())).noncesById);
     } else {
       List<Integer> memberIds = entry.decodeMembers().stream().map(Member::id).toList();
-      result.keySet().retainAll(memberIds);
+      result.keySet().removeIf(id -> id != FOUR_VOTER_SWITCH_ID && !memberIds.contains(id));
     }
     return new RejoinNonces(result);
   }

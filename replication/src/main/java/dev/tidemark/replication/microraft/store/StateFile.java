@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
@@ -53,6 +54,8 @@ public final class StateFile implements AutoCloseable {
   private volatile int term;
   private volatile int votedFor = NO_VOTE;
   private volatile DiskStatus diskStatus = DiskStatus.JOINING;
+
+  private volatile @Nullable Deposit deposit;
 
   StateFile(Disk disk, LogSettings settings, DiskMarker marker) throws IOException {
     this.settings = settings;
@@ -112,6 +115,10 @@ public final class StateFile implements AutoCloseable {
           hasOrigin
               ? new DirectoryOrigin(body.readLong(), body.readLong())
               : DirectoryOrigin.UNRECORDED;
+      deposit =
+          hasOrigin && body.isReadable() && body.readBoolean()
+              ? new Deposit(body.readInt(), body.readLong(), body.readLong(), body.readLong())
+              : null;
     }
   }
 
@@ -125,6 +132,11 @@ public final class StateFile implements AutoCloseable {
 
   public DiskStatus getDiskStatus() {
     return diskStatus;
+  }
+
+  /** Returns the deposit of the last shutdown, until the next {@link #saveDiskStatus}. */
+  public @Nullable Deposit findDeposit() {
+    return deposit;
   }
 
   synchronized long getWriteCounter() {
@@ -180,6 +192,14 @@ public final class StateFile implements AutoCloseable {
       throws IOException {
     diskStatus = newDiskStatus;
     incarnation = newIncarnation;
+    deposit = null;
+    writeBlock();
+  }
+
+  /** No marker proves {@code newIncarnation}, so this one write moves the proof to the holder. */
+  synchronized void saveDeposit(Deposit newDeposit, long newIncarnation) throws IOException {
+    deposit = newDeposit;
+    incarnation = newIncarnation;
     writeBlock();
   }
 
@@ -195,7 +215,7 @@ public final class StateFile implements AutoCloseable {
         writeCounter % 2 * Blocks.BLOCK_BYTES,
         buffer,
         Blocks.createHeaderTag(MAGIC),
-        body ->
+        body -> {
             body.writeLong(settings.databaseId().getMostSignificantBits())
                 .writeLong(settings.databaseId().getLeastSignificantBits())
                 .writeInt(settings.memberId())
@@ -209,7 +229,14 @@ public final class StateFile implements AutoCloseable {
                 .writeZero(Long.BYTES)
                 .writeLong(firstSegmentSequence)
                 .writeLong(origin.stateInode())
-                .writeLong(origin.birthNanos()));
+                .writeLong(origin.birthNanos());
+          Deposit saved = deposit;
+          body.writeBoolean(saved != null);
+          if (saved != null) {
+            body.writeInt(saved.holderId()).writeLong(saved.token());
+            body.writeLong(saved.logWriteCounter()).writeLong(saved.unanimousIndex());
+          }
+        });
     marker.recordStateWrite(writeCounter);
   }
 
