@@ -61,7 +61,8 @@ public final class ClusterOptions {
   }
 
   public void validateOptions() {
-    Options.require(Set.of(1, 3, 4, 5).contains(serverCount), "--server-count must be 1, 3, 4 or 5");
+    Options.require(
+        Set.of(1, 3, 4, 5).contains(serverCount), "--server-count must be 1, 3, 4 or 5");
     Options.require(
         cpuLists.size() <= 1 || cpuLists.size() == serverCount,
         "--server-cpus must be given once, or once for each server");

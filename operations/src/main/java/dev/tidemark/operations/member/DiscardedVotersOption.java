@@ -1,9 +1,9 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.server.command.CommandException;
-import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.member;
 
-import java.util.Set;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

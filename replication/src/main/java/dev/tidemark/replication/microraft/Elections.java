@@ -1,10 +1,10 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.Consensus.Role;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
+import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.function.IntPredicate;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -258,7 +258,9 @@ final class Leadership {
     List<Member> step = pending.findNextStep(committed.members(), this::isMemberStillCurrent);
     IntPredicate holdsSwitch =
         id -> !pending.keepsVoter(id) || isCurrentThrough(id, fourVoterRule.getLastSwitchIndex());
-    if (step != null && fourVoterRule.prepareStep(step, holdsSwitch) && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
+    if (step != null
+        && fourVoterRule.prepareStep(step, holdsSwitch)
+        && consensus.tryAppend(Entry.Kind.MEMBERS, MemberCodec.encodeMembers(step))) {
       // A read replica's replies are not counted, so the leader could find its enlarged quorum
       // silent, and step down.
       step.stream()

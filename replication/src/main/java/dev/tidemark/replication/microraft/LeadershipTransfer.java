@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import dev.tidemark.replication.microraft.peer.PeerMessage.TimeoutNow;
+import dev.tidemark.replication.microraft.peer.PeerNetwork;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,7 +49,8 @@ final class LeadershipTransfer {
       progressNanos = context.getNanos();
       int lastTerm = context.getLog().getTail().getTerm(lastIndex);
       PeerNetwork network = context.getNetwork();
-      network.sendMessage(target.getFollower(), new TimeoutNow(term, lastTerm, lastIndex, network.getProcessIds()));
+      network.sendMessage(
+          target.getFollower(), new TimeoutNow(term, lastTerm, lastIndex, network.getProcessIds()));
     }
     if (context.getNanos() - progressNanos < timeoutNanos && (triggered || target.isCaughtUp())) {
       return true;

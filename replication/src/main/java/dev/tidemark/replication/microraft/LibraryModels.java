@@ -1,7 +1,7 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.DepositMessage;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.DepositMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.store.Batch;

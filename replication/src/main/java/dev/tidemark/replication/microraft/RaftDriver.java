@@ -1,10 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
-import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
-import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
-import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
-import dev.tidemark.replication.microraft.peer.DepositMessage;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.DivergedLogException;
@@ -13,6 +8,11 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.microraft.peer.DepositMessage;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
 import dev.tidemark.replication.microraft.peer.Hello;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;

@@ -1,9 +1,9 @@
 package dev.tidemark.replication.microraft;
 
-import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import static dev.tidemark.replication.microraft.peer.PeerMessage.VERIFIED;
 
 import dev.tidemark.replication.microraft.peer.PeerMessage.Admission;
+import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -148,7 +148,8 @@ final class RejoinGate {
     if (!reply.emptyLog()) {
       grants.put(voterId, reply.nonce());
     }
-    long grantCount = voterIds.stream().filter(id -> id == selfId || grants.containsKey(id)).count();
+    long grantCount =
+        voterIds.stream().filter(id -> id == selfId || grants.containsKey(id)).count();
     return grantCount > voterIds.size() / 2 ? new TreeSet<>(grants.keySet()) : Set.of();
   }
 

@@ -1,23 +1,21 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.function.BooleanSupplier;
-import dev.tidemark.replication.microraft.store.Entry;
-import dev.tidemark.replication.microraft.store.Batch;
-import dev.tidemark.replication.microraft.store.LogTail;
-import dev.tidemark.replication.microraft.store.DurableLog;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
-import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
-import dev.tidemark.replication.simulation.SimulatedMachine.Component;
+import dev.tidemark.replication.microraft.store.Batch;
+import dev.tidemark.replication.microraft.store.DurableLog;
+import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.LogTail;
 import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +83,8 @@ class FourVoterRuleTest {
 
     cluster.commit();
     cluster.waitUntilCaughtUp();
-    assertThat(cluster.getRunningNodes()).allMatch(node -> node.getState().values().contains(value));
+    assertThat(cluster.getRunningNodes())
+        .allMatch(node -> node.getState().values().contains(value));
   }
 
   @Test

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogSettings;
-import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import dev.tidemark.replication.simulation.SimulatedMachine.Component;
 import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

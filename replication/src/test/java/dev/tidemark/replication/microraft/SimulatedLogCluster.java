@@ -1,7 +1,5 @@
 package dev.tidemark.replication.microraft;
 
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.LogCluster.Node;
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A {@link FaultyCluster} on simulated time, for scripted scenarios. */
 final class SimulatedLogCluster extends FaultyCluster {

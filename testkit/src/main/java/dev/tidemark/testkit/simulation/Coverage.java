@@ -68,6 +68,9 @@ public enum Coverage {
   PARTIAL_PEER_MESSAGE,
   VERIFIED_START,
   UNVERIFIED_START,
+  /** The four-voter rule elected a server that was not verified. */
+  UNVERIFIED_LEADER,
+  DEPOSITED_MARKER,
   DISK_FAILURE,
   DISK_ROLLBACK,
   RETURN_TO_FORMER_MACHINE,

@@ -16,6 +16,13 @@ enum Fault {
   DRAIN_SERVER,
   CRASH_SERVER,
   CRASH_ALL_SERVERS,
+  /** A clean shutdown, with or without a reboot. */
+  SHUT_DOWN_SERVER,
+  /**
+   * A server shuts down while a minority is down. The others then cut off its marker's holder and
+   * commit, until the server returns to the disk of its shutdown and reaches only that holder.
+   */
+  ROLL_BACK_TO_DEPOSIT,
   FILL_SERVER_DISK,
   /** A sync fails, or the process ends within a write. */
   FAIL_SERVER_DISK,

@@ -89,6 +89,9 @@ final class FaultScheduler {
       case CRASH_SERVER -> server.crashAndRestart(durationNanos);
       case CRASH_ALL_SERVERS ->
           cluster.servers.forEach(each -> each.crashAndRestart(random.nextLong(durationNanos)));
+      case SHUT_DOWN_SERVER ->
+          server.shutDown(() -> simulator.schedule(durationNanos, server::start));
+      case ROLL_BACK_TO_DEPOSIT -> shutDownBesideOutage();
       case FILL_SERVER_DISK -> server.getDisk().fill(durationNanos);
       case FAIL_SERVER_DISK -> server.findIncarnation().ifPresent(ServerIncarnation::failDiskSoon);
       case LOSE_SERVER_DATA -> {
@@ -205,7 +208,54 @@ final class FaultScheduler {
       side.add(others.removeFirst());
       side.getLast().loseData(chooseDataLoss(side.getLast()));
     }
-    long durationNanos = random.nextDurationNanos(500, 3000);
+    // Of four voters, one that has lost no data must complete the majority.
+    if (side.size() == others.size() && random.isHit(0.8)) {
+      side.add(others.removeFirst());
+    }
+    separateServers(side, others, random.nextDurationNanos(500, 3000));
+  }
+
+  private void shutDownBesideOutage() {
+    List<SimulatedServer> servers = new ArrayList<>(cluster.listInstalledServers());
+    if (servers.size() == 1 || simulator.getNanos() < nextOutageNanos) {
+      return;
+    }
+    nextOutageNanos = simulator.getNanos() + SeededRandom.toNanos(5000);
+    Collections.shuffle(servers, random);
+    SimulatedServer depositor = servers.removeLast();
+    List<SimulatedServer> holders = servers.subList(0, servers.size() / 2);
+    List<SimulatedServer> absent = servers.subList(holders.size(), servers.size());
+    absent.forEach(server -> server.crashAndRestart(random.nextDurationNanos(300, 600)));
+    depositor.shutDown(
+        () -> {
+          ServerDisk disk = depositor.getDisk();
+          ServerDisk.Image image = simulator.isInsidePreemption() ? null : disk.takeImage();
+          long separationNanos = random.nextDurationNanos(1500, 3000);
+          simulator.schedule(SeededRandom.toNanos(100), depositor::start);
+          scheduleBeforeHealing(
+              random.nextDurationNanos(50, 400),
+              () ->
+                  separateServers(
+                      holders,
+                      Stream.concat(absent.stream(), Stream.of(depositor)).toList(),
+                      separationNanos));
+          scheduleBeforeHealing(
+              separationNanos + SeededRandom.toNanos(50),
+              () -> {
+                if (image != null && disk.equals(depositor.getDisk()) && mayLoseData()) {
+                  depositor.rollBackTo(image);
+                  separateServers(
+                      Stream.concat(holders.stream(), Stream.of(depositor)).toList(),
+                      absent,
+                      random.nextDurationNanos(1500, 3000));
+                }
+              });
+        });
+  }
+
+  /** Starts the servers of {@code side}, and cuts them off from {@code others}. */
+  private void separateServers(
+      List<SimulatedServer> side, List<SimulatedServer> others, long durationNanos) {
     for (SimulatedServer server : side) {
       server.start();
       for (SimulatedServer other : others) {

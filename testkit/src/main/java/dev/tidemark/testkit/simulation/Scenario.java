@@ -73,7 +73,7 @@ record Scenario(
         kind == RunKind.FAULTS ? random.choose(8, 60, 200, 500) : random.choose(150, 300);
     return new Scenario(
         kind,
-        kind == RunKind.FAULTS ? random.choose(1, 1, 3, 3, 3, 3, 5) : random.choose(3, 3, 3, 5),
+        kind == RunKind.FAULTS ? random.choose(1, 1, 3, 3, 3, 4, 5) : random.choose(3, 3, 4, 5),
         random.nextInt(2, 5),
         random.nextInt(1, 3),
         random.choose(2, 6, 40),

@@ -141,6 +141,15 @@ final class ServerDisk {
     marker = new MemoryDisk(0);
   }
 
+  boolean hasMarker() {
+    try {
+      return !marker.listFiles(Path.of("/")).isEmpty();
+    } catch (IOException e) {
+      // The disk has halted.
+      return true;
+    }
+  }
+
   Image takeImage() {
     return new Image(state.createCopy(), log.takeImage());
   }

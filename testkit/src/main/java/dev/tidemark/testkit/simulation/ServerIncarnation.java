@@ -201,6 +201,7 @@ final class ServerIncarnation implements LogListener {
     leader = newLeader;
     if (getLedTerm() > 0) {
       simulator.count(Coverage.ELECTION);
+      simulator.count(Coverage.UNVERIFIED_LEADER, log.isVerified() ? 0 : 1);
     }
     core.onLeaderChanged(newTerm, newLeader);
   }

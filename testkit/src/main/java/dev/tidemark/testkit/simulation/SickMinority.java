@@ -53,7 +53,7 @@ final class SickMinority {
           }
           Stream.generate(cluster::chooseServer)
               .distinct()
-              .limit(cluster.servers.size() / 2)
+              .limit((cluster.servers.size() - 1) / 2)
               .toList()
               .forEach(this::makeSick);
           startNanos = simulator.getNanos();

@@ -145,6 +145,38 @@ final class SimulatedServer {
     simulator.schedule(downtimeNanos, this::start);
   }
 
+  /** Shuts the process down cleanly, unless it crashes first, and then runs {@code onStopped}. */
+  void shutDown(Runnable onStopped) {
+    ServerIncarnation stopping = incarnation;
+    if (stopping == null) {
+      return;
+    }
+    simulator.trace(() -> name + " shuts down");
+    var _ =
+        stopping
+            .log
+            .prepareShutdown()
+            .thenRun(
+                () -> {
+                  if (stopping.equals(incarnation)) {
+                    boolean deposited = stopping.log.isVerified() && !disk.hasMarker();
+                    simulator.count(Coverage.DEPOSITED_MARKER, deposited ? 1 : 0);
+                    crash();
+                    takeImage();
+                    onStopped.run();
+                  }
+                });
+  }
+
+  /** Stops the server, returns its disk to {@code image} and reboots it. */
+  void rollBackTo(ServerDisk.Image image) {
+    crash();
+    dataLost = true;
+    simulator.trace(() -> name + " is rolled back and rebooted");
+    disk.restoreImage(image);
+    disk.clearMarker();
+  }
+
   Optional<ServerIncarnation> findIncarnation() {
     return Optional.ofNullable(incarnation);
   }

@@ -1,15 +1,12 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
-import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
-import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
-import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tidemark.protocol.VersionRange;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.store.Batch;
@@ -19,6 +16,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +177,8 @@ final class PeerCodec {
       case TimeoutNow(int term, int lastTerm, long lastIndex, Map<Integer, Long> processIds) -> {
         frame.writeByte(TIMEOUT_NOW).writeInt(term).writeInt(lastTerm).writeLong(lastIndex);
         frame.writeShort(processIds.size());
-        new TreeMap<>(processIds).forEach((id, processId) -> frame.writeInt(id).writeLong(processId));
+        new TreeMap<>(processIds)
+            .forEach((id, processId) -> frame.writeInt(id).writeLong(processId));
       }
       case StopNotice(long token) -> frame.writeByte(STOP_NOTICE).writeInt(0).writeLong(token);
       case StopReply(boolean holdsToken, boolean stopping) ->
@@ -244,7 +245,8 @@ final class PeerCodec {
               frame.readLong(),
               frame.readBoolean(),
               frame.readLong());
-      case TIMEOUT_NOW -> new TimeoutNow(term, frame.readInt(), frame.readLong(), readProcessIds(frame));
+      case TIMEOUT_NOW ->
+          new TimeoutNow(term, frame.readInt(), frame.readLong(), readProcessIds(frame));
       case STOP_NOTICE -> new StopNotice(frame.readLong());
       case STOP_REPLY -> new StopReply(frame.readBoolean(), frame.readBoolean());
       case WITHDRAWAL_REQUEST -> new WithdrawalRequest(frame.readLong(), frame.readLong());

@@ -1,15 +1,22 @@
 package dev.tidemark.replication.microraft.peer;
 
-import java.util.Map;
 import dev.tidemark.replication.microraft.store.Batch;
 import dev.tidemark.replication.microraft.store.CommitPoint;
+import java.util.Map;
 
 /**
  * Raft's messages, with the fields that flow control and the rejoin rule add. A {@code nonce} is
  * the sender's random number for this start, or {@link #VERIFIED}. A {@code generation} counts the
  * restarts of the leader's stream to one follower, so that it can ignore outdated rejections.
  */
-public sealed interface PeerMessage permits PeerMessage.Append, PeerMessage.Manifest, PeerMessage.AppendReply, PeerMessage.VoteRequest, PeerMessage.VoteReply, PeerMessage.TimeoutNow, DepositMessage {
+public sealed interface PeerMessage
+    permits PeerMessage.Append,
+        PeerMessage.Manifest,
+        PeerMessage.AppendReply,
+        PeerMessage.VoteRequest,
+        PeerMessage.VoteReply,
+        PeerMessage.TimeoutNow,
+        DepositMessage {
   long VERIFIED = 0;
 
   int term();

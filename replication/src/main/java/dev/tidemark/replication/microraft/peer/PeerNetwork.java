@@ -1,10 +1,10 @@
 package dev.tidemark.replication.microraft.peer;
 
-import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
-import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
@@ -187,7 +187,10 @@ public final class PeerNetwork {
   }
 
   private static boolean isReply(PeerMessage message) {
-    return message instanceof AppendReply || message instanceof VoteReply || message instanceof StopReply || message instanceof WithdrawalReply;
+    return message instanceof AppendReply
+        || message instanceof VoteReply
+        || message instanceof StopReply
+        || message instanceof WithdrawalReply;
   }
 
   /** One connection. {@code target} is null if the peer opened it. */

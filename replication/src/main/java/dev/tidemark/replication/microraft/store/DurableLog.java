@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft.store;
 
-import java.util.Set;
 import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package dev.tidemark.replication.microraft.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
 import dev.tidemark.base.io.DiskFile;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's identity, term and vote. Two blocks are overwritten in turn, so a torn write leaves the
@@ -216,20 +216,20 @@ public final class StateFile implements AutoCloseable {
         buffer,
         Blocks.createHeaderTag(MAGIC),
         body -> {
-            body.writeLong(settings.databaseId().getMostSignificantBits())
-                .writeLong(settings.databaseId().getLeastSignificantBits())
-                .writeInt(settings.memberId())
-                .writeLong(writeCounter)
-                .writeLong(incarnation)
-                .writeLong(segmentSequence)
-                .writeInt(term)
-                .writeInt(votedFor)
-                .writeByte(DISK_STATUSES.indexOf(diskStatus))
-                .writeLong(logWriteCounter)
-                .writeZero(Long.BYTES)
-                .writeLong(firstSegmentSequence)
-                .writeLong(origin.stateInode())
-                .writeLong(origin.birthNanos());
+          body.writeLong(settings.databaseId().getMostSignificantBits())
+              .writeLong(settings.databaseId().getLeastSignificantBits())
+              .writeInt(settings.memberId())
+              .writeLong(writeCounter)
+              .writeLong(incarnation)
+              .writeLong(segmentSequence)
+              .writeInt(term)
+              .writeInt(votedFor)
+              .writeByte(DISK_STATUSES.indexOf(diskStatus))
+              .writeLong(logWriteCounter)
+              .writeZero(Long.BYTES)
+              .writeLong(firstSegmentSequence)
+              .writeLong(origin.stateInode())
+              .writeLong(origin.birthNanos());
           Deposit saved = deposit;
           body.writeBoolean(saved != null);
           if (saved != null) {
