@@ -18,16 +18,29 @@ public final class Varints {
     buffer.put((byte) value);
   }
 
+  /**
+   * Returns the length of the varint that starts the little-endian {@code word}, or 9 if longer.
+   */
+  public static int getEncodedLength(long word) {
+    return 1 + (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3);
+  }
+
+  /** Returns the varint of at most 8 bytes that starts the little-endian {@code word}. */
+  public static long decodeWord(long word) {
+    long stopBits = ~word & CONTINUATION_BITS;
+    return Long.compress(word & (stopBits ^ (stopBits - 1)), ~CONTINUATION_BITS);
+  }
+
   /** Reads a varint from a big-endian buffer. */
   public static long get(ByteBuffer buffer) {
     // The lengths of OID deltas are unpredictable, so up to 8 bytes are decoded without a branch.
     int position = buffer.position();
     if (buffer.limit() - position >= Long.BYTES) {
       long bytes = Long.reverseBytes(buffer.getLong(position));
-      long stopBits = ~bytes & CONTINUATION_BITS;
-      if (stopBits != 0) {
-        buffer.position(position + 1 + (Long.numberOfTrailingZeros(stopBits) >>> 3));
-        return Long.compress(bytes & (stopBits ^ (stopBits - 1)), ~CONTINUATION_BITS);
+      int length = getEncodedLength(bytes);
+      if (length <= Long.BYTES) {
+        buffer.position(position + length);
+        return decodeWord(bytes);
       }
     }
     long value = 0;

@@ -59,20 +59,17 @@ public final class InvalidationRecords {
   }
 
   public static void decode(byte[] records, Visitor visitor) {
-    ByteBuffer buffer = ByteBuffer.wrap(records);
-    while (buffer.hasRemaining()) {
-      long tid = buffer.getLong();
-      long oidCount = Varints.get(buffer);
-      if (oidCount == 0) {
-        visitor.visitEpochStart(tid, new UUID(buffer.getLong(), buffer.getLong()));
+    InvalidationReader reader = new InvalidationReader(records);
+    while (reader.advanceToRecord()) {
+      UUID epochId = reader.getStartedEpochId();
+      if (epochId != null) {
+        visitor.visitEpochStart(reader.getTid(), epochId);
         continue;
       }
-      long oid = 0;
-      for (long index = 0; index < oidCount; index++) {
-        oid += Varints.get(buffer);
-        visitor.visitOid(tid, oid);
+      while (reader.hasOid()) {
+        visitor.visitOid(reader.getTid(), reader.readOid());
       }
-      visitor.visitCommitEnd(tid);
+      visitor.visitCommitEnd(reader.getTid());
     }
   }
 }

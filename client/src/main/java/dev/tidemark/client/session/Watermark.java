@@ -5,7 +5,7 @@ import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.ImportMarker;
-import dev.tidemark.protocol.InvalidationRecords;
+import dev.tidemark.protocol.InvalidationReader;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.nio.BufferUnderflowException;
@@ -74,18 +74,14 @@ public final class Watermark {
 
   void applyInvalidations(Invalidations batch, PendingFills fills) {
     checkContinuity(batch.previousTid(), batch.lastTid());
-    BatchApplier applier = new BatchApplier(batch, fills);
     try {
-      InvalidationRecords.decode(batch.records(), applier);
-      applier.applyDecoded();
+      epochId = applyRecords(batch, fills);
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new ProtocolViolation(
           String.format("malformed invalidations after TID %s: %s", tid, e));
     }
-    epochId = applier.lastEpochId;
     tid = batch.lastTid();
     recent.add(batch);
-    counters.invalidatedOids.add(applier.oidCount);
     observer.onInvalidations(batch);
   }
 
@@ -156,59 +152,51 @@ public final class Watermark {
     }
   }
 
-  private final class BatchApplier implements InvalidationRecords.Visitor {
-    private final Invalidations batch;
-    private final PendingFills fills;
-    private @Nullable UUID lastEpochId = epochId;
-    private final @Nullable KnownTids knownTids = generation.getKnownTids();
-    private long oidCount;
-    private int decodedCount;
-
-    BatchApplier(Invalidations batch, PendingFills fills) {
-      this.batch = batch;
-      this.fills = fills;
-    }
-
-    @Override
-    public void visitOid(long commitTid, long oid) {
-      if (commitTid <= batch.previousTid() || commitTid > batch.lastTid()) {
-        throw new IllegalArgumentException("TID " + commitTid + " is outside its batch");
+  /** Returns the epoch after the batch. */
+  private @Nullable UUID applyRecords(Invalidations batch, PendingFills fills) {
+    UUID lastEpochId = epochId;
+    KnownTids knownTids = generation.getKnownTids();
+    InvalidationReader reader = new InvalidationReader(batch.records());
+    int decodedCount = 0;
+    while (reader.advanceToRecord()) {
+      long recordTid = reader.getTid();
+      if (reader.getStartedEpochId() != null) {
+        lastEpochId = reader.getStartedEpochId();
+        continue;
       }
-      if (oid == ImportMarker.OID) {
-        // The import has claimed the OIDs of its source, which may include the pool's.
-        oidPool.clear();
+      if (recordTid <= batch.previousTid() || recordTid > batch.lastTid()) {
+        throw new IllegalArgumentException("TID " + recordTid + " is outside its batch");
       }
-      decodedOids[decodedCount] = oid;
-      decodedTids[decodedCount] = commitTid;
-      if (++decodedCount == decodedOids.length) {
-        applyDecoded();
+      while (reader.hasOid()) {
+        long oid = reader.readOid();
+        if (oid == ImportMarker.OID) {
+          // The import has claimed the OIDs of its source, which may include the pool's.
+          oidPool.clear();
+        }
+        decodedOids[decodedCount] = oid;
+        decodedTids[decodedCount] = recordTid;
+        if (++decodedCount == decodedOids.length) {
+          applyDecoded(decodedCount, fills);
+          decodedCount = 0;
+        }
       }
-    }
-
-    /** Nearly every OID is neither cached nor awaited, so filters reject them in bulk. */
-    void applyDecoded() {
-      long mask =
-          cache.findPossiblyOpen(decodedOids, decodedCount)
-              | fills.findPossiblyPending(decodedOids, decodedCount);
-      for (; mask != 0; mask &= mask - 1) {
-        int index = Long.numberOfTrailingZeros(mask);
-        cache.invalidate(decodedOids[index], decodedTids[index]);
-        fills.noteInvalidation(decodedOids[index], decodedTids[index]);
-      }
-      oidCount += decodedCount;
-      decodedCount = 0;
-    }
-
-    @Override
-    public void visitCommitEnd(long commitTid) {
       if (knownTids != null) {
-        knownTids.addTid(commitTid);
+        knownTids.addTid(recordTid);
       }
     }
+    applyDecoded(decodedCount, fills);
+    return lastEpochId;
+  }
 
-    @Override
-    public void visitEpochStart(long startTid, UUID startedEpochId) {
-      lastEpochId = startedEpochId;
+  /** Nearly every OID is neither cached nor awaited, so filters reject them in bulk. */
+  private void applyDecoded(int count, PendingFills fills) {
+    long mask =
+        cache.findPossiblyOpen(decodedOids, count) | fills.findPossiblyPending(decodedOids, count);
+    for (; mask != 0; mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      cache.invalidate(decodedOids[index], decodedTids[index]);
+      fills.noteInvalidation(decodedOids[index], decodedTids[index]);
     }
+    counters.invalidatedOids.add(count);
   }
 }
