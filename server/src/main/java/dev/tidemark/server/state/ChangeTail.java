@@ -4,11 +4,13 @@ import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import java.util.Arrays;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The newest invalidations, in memory and already encoded. Appending here publishes a commit (I2):
- * no client can learn of a TID before {@link #getLastTid} covers it. Thread-safe.
+ * no client can learn of a TID before {@link #getLastTid} covers it. One thread appends, and any
+ * thread reads.
  *
  * <p>The records are contiguous, so any batch is one copy. When the buffer fills, its older half is
  * dropped; a cursor behind the rest reads the durable change log.
@@ -22,10 +24,16 @@ public final class ChangeTail {
   private final long[] tids;
 
   private final int[] ends;
-  private int lastIndex;
+
+  /**
+   * Held while records move. An append only writes beyond {@link #lastIndex}, and takes no lock.
+   */
+  private final StampedLock moveLock = new StampedLock();
+
+  private volatile int lastIndex;
   private volatile long lastTid;
 
-  /** Cursors move in step, so consecutive reads usually share this batch. */
+  /** Cursors that move in step share this batch. Batches are immutable, so races are harmless. */
   private @Nullable Invalidations lastBatch;
 
   public ChangeTail(long lastTid, int capacityBytes) {
@@ -47,18 +55,19 @@ public final class ChangeTail {
     return lastTid;
   }
 
-  synchronized void append(long tid, byte[] record) {
+  void append(long tid, byte[] record) {
     if (record.length > records.length / 2) {
-      lastIndex = 0;
+      moveRecords(() -> dropAllRecords(tid));
     } else {
       if (ends[lastIndex] + record.length > records.length) {
-        dropOlderHalf();
+        moveRecords(this::dropOlderHalf);
       }
-      System.arraycopy(record, 0, records, ends[lastIndex], record.length);
-      ends[lastIndex + 1] = ends[lastIndex] + record.length;
-      lastIndex++;
+      int index = lastIndex + 1;
+      System.arraycopy(record, 0, records, ends[index - 1], record.length);
+      ends[index] = ends[index - 1] + record.length;
+      tids[index] = tid;
+      lastIndex = index;
     }
-    tids[lastIndex] = tid;
     lastTid = tid;
   }
 
@@ -67,43 +76,75 @@ public final class ChangeTail {
    * #getLastTid}, or null if they are no longer in memory. A batch above {@link
    * InvalidationRecords#MAX_BATCH_BYTES} is one record, if {@code maxBytes} is below that.
    */
-  public synchronized @Nullable Invalidations read(long afterTid, int maxBytes) {
+  public @Nullable Invalidations read(long afterTid, int maxBytes) {
     Invalidations batch = lastBatch;
     if (batch != null && batch.previousTid() == afterTid && batch.lastTid() == lastTid) {
       return batch;
     }
-    if (afterTid < tids[0]) {
-      return null;
+    long stamp = moveLock.readLock();
+    try {
+      // The arrays may already have records that are not published.
+      long publishedTid = lastTid;
+      if (afterTid < tids[0]) {
+        return null;
+      }
+      int endIndex = findLastAtOrBefore(publishedTid, lastIndex);
+      int first = findLastAtOrBefore(afterTid, endIndex);
+      int last = findFirstEndingAtOrAfter(ends[first] + maxBytes, endIndex);
+      if (ends[last] - ends[first] > InvalidationRecords.MAX_BATCH_BYTES && last > first + 1) {
+        last--;
+      }
+      batch =
+          new Invalidations(
+              afterTid, tids[last], Arrays.copyOfRange(records, ends[first], ends[last]));
+    } finally {
+      moveLock.unlockRead(stamp);
     }
-    int found = Arrays.binarySearch(tids, 0, lastIndex + 1, afterTid);
-    int first = found >= 0 ? found : -found - 2;
-    int last = findFirstEndingAtOrAfter(ends[first] + maxBytes);
-    if (ends[last] - ends[first] > InvalidationRecords.MAX_BATCH_BYTES && last > first + 1) {
-      last--;
-    }
-    batch =
-        new Invalidations(
-            afterTid, tids[last], Arrays.copyOfRange(records, ends[first], ends[last]));
     lastBatch = batch;
     return batch;
   }
 
-  private void dropOlderHalf() {
-    int floor = findFirstEndingAtOrAfter(records.length / 2);
-    int droppedBytes = ends[floor];
-    System.arraycopy(records, droppedBytes, records, 0, ends[lastIndex] - droppedBytes);
-    lastIndex -= floor;
-    for (int index = 0; index <= lastIndex; index++) {
-      tids[index] = tids[floor + index];
-      ends[index] = ends[floor + index] - droppedBytes;
+  private void moveRecords(Runnable move) {
+    long stamp = moveLock.writeLock();
+    try {
+      move.run();
+    } finally {
+      moveLock.unlockWrite(stamp);
     }
   }
 
-  private int findFirstEndingAtOrAfter(int offset) {
-    if (offset >= ends[lastIndex]) {
-      return lastIndex;
+  private void dropAllRecords(long floorTid) {
+    tids[0] = floorTid;
+    lastIndex = 0;
+  }
+
+  private void dropOlderHalf() {
+    int floor = findFirstEndingAtOrAfter(records.length / 2, lastIndex);
+    int keptCount = lastIndex - floor;
+    int droppedBytes = ends[floor];
+    System.arraycopy(records, droppedBytes, records, 0, ends[lastIndex] - droppedBytes);
+    for (int index = 0; index <= keptCount; index++) {
+      tids[index] = tids[floor + index];
+      ends[index] = ends[floor + index] - droppedBytes;
     }
-    int found = Arrays.binarySearch(ends, 0, lastIndex + 1, offset);
+    lastIndex = keptCount;
+  }
+
+  /** Searches backward from {@code endIndex} in growing steps, since most cursors are near it. */
+  private int findLastAtOrBefore(long tid, int endIndex) {
+    int startIndex = endIndex;
+    for (int step = 1; startIndex > 0 && tids[startIndex] > tid; step *= 2) {
+      startIndex = Math.max(0, startIndex - step);
+    }
+    int found = Arrays.binarySearch(tids, startIndex, endIndex + 1, tid);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  private int findFirstEndingAtOrAfter(int offset, int endIndex) {
+    if (offset >= ends[endIndex]) {
+      return endIndex;
+    }
+    int found = Arrays.binarySearch(ends, 0, endIndex + 1, offset);
     return found >= 0 ? found : -found - 1;
   }
 }
