@@ -160,7 +160,7 @@ record ScalarCodec(
         String.class,
         new ScalarCodec(
             Cbor.Kind.TEXT,
-            (generator, value) -> generator.writeString((String) value),
+            (generator, value) -> Cbor.writeText(generator, (String) value),
             Decoder::readString,
             text -> text,
             null));

@@ -112,6 +112,22 @@ class ComponentTypesTest {
   }
 
   @Test
+  void textOfAnyLengthIsExactOrRefused() {
+    record Note(String text) {}
+    ObjectCodec codec = new ObjectCodec(List.of(Note.class));
+    for (int length : new int[] {1, 128, 5000, 20_000}) {
+      for (String unit : List.of("a", "?", "é", "語", "😀")) {
+        Note note = new Note(unit.repeat(length));
+        assertThat(codec.decodeObject(1, codec.encodeObject(note, null).data()).value())
+            .isEqualTo(note);
+      }
+      Note unpaired = new Note("a".repeat(length) + Character.MIN_HIGH_SURROGATE + "a");
+      assertThatThrownBy(() -> codec.encodeObject(unpaired, null))
+          .isInstanceOf(SchemaException.class);
+    }
+  }
+
+  @Test
   void genericRecordRegistersItsTargetsAndIsNoWholeObject() {
     ObjectCodec codec = new ObjectCodec(List.of(Generic.class));
     assertThat(codec.encodeObject(new Link(null, null), null).data()).isNotEmpty();

@@ -1,6 +1,7 @@
 package dev.tidemark.objects.codec;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -32,6 +33,11 @@ public final class Cbor {
     MAP
   }
 
+  private static final int MIN_BULK_TEXT_CHARS = 128;
+
+  /** The parser keeps a buffer for the longest piece that it has read. */
+  private static final int MAX_BULK_TEXT_CHARS = 16 << 10;
+
   private static final CBORFactory FACTORY =
       CBORFactory.builder()
           // Names are compared as bytes, so a symbol table per parser only costs time.
@@ -49,6 +55,22 @@ public final class Cbor {
 
   public static CBORGenerator createGenerator(ByteArrayOutputStream output) {
     return (CBORGenerator) FACTORY.createGenerator(ObjectWriteContext.empty(), output);
+  }
+
+  /**
+   * Writes a text of medium length in one piece. Jackson would encode each character in a loop, and
+   * divide the text into chunks, which its parser then decodes several times more slowly.
+   */
+  public static void writeText(CBORGenerator generator, String text) {
+    if (text.length() >= MIN_BULK_TEXT_CHARS && text.length() <= MAX_BULK_TEXT_CHARS) {
+      byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+      // The JDK replaces an unpaired surrogate, which the generator refuses.
+      if (new String(utf8, StandardCharsets.UTF_8).equals(text)) {
+        generator.writeUTF8String(utf8, 0, utf8.length);
+        return;
+      }
+    }
+    generator.writeString(text);
   }
 
   public static Kind getKind(byte[] cbor) {
