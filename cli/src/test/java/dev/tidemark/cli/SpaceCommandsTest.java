@@ -160,8 +160,13 @@ class SpaceCommandsTest {
     Path export = directory.resolve("export");
     runOn(server, "export", "--output", export);
     try (EmbeddedServer copy = EmbeddedServer.start()) {
-      runOn(copy, "import", "--input", export);
       try (TidemarkClient writer = copy.createClientBuilder().connect()) {
+        // A database that was ever written gets the nodes as plain objects.
+        long unusedOid = client.claimOids(0);
+        writer.claimOids(unusedOid);
+        writer.run(tx -> tx.create(unusedOid, new byte[1]));
+        writer.run(tx -> tx.delete(unusedOid));
+        runOn(copy, "import", "--input", export);
         ObjectDatabase database = ObjectDatabase.open(writer, Post.class);
         IndexedCollection<Post> posts =
             database.openCollection("posts", Post.class, BY_NUMBER, BY_WORD);

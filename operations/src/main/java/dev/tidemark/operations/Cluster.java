@@ -67,6 +67,21 @@ public final class Cluster implements AutoCloseable {
     return options.connect(address, client.getClusterIdentity().clusterId());
   }
 
+  /** Opens a channel to the server at {@code address}. */
+  public ServerChannel openChannel(String address) {
+    return new ServerChannel(() -> connect(address), options.getTimeout());
+  }
+
+  /** Opens a channel each of whose connections goes to a server that is current. */
+  public ServerChannel openChannelToAnyServer() {
+    return new ServerChannel(
+        () -> {
+          var _ = locate(null, client.getLastTid());
+          return connect(options.getServers().get(preferredIndex));
+        },
+        options.getTimeout());
+  }
+
   /** Pins a snapshot that includes every commit saved before this call. */
   public ReadTransaction pinLatest() {
     return client.beginLatest();

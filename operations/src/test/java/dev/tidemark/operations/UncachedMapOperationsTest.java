@@ -18,6 +18,7 @@ import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.operations.transfer.ExportCommand;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.operations.transfer.ImportCommand;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
@@ -98,9 +99,32 @@ class UncachedMapOperationsTest {
   }
 
   @Test
-  void importedMapIsReadAndThenHandedOver() {
+  void importedMapNeedsNoHandover() {
     runExport();
-    importAndCheckExport();
+    assertThat(importAndCheckExport().isRoot()).isTrue();
+  }
+
+  @Test
+  void mapOfAnEditedExportIsReadAndThenHandedOver() throws IOException {
+    runExport();
+    try (Archive archive = Archive.openForWriting(getExport())) {
+      ExportManifest manifest = ExportManifest.readFrom(archive);
+      ExportManifest.Part part = manifest.parts().getFirst();
+      // An edit of any node has the same effect on the comparison.
+      manifest
+          .parts()
+          .set(
+              0,
+              new ExportManifest.Part(
+                  part.snapshotTid(),
+                  part.endOid(),
+                  part.objectCount(),
+                  part.file(),
+                  part.maxObjectBytes(),
+                  part.nodeDigest() + 1));
+      archive.writeManifest(manifest);
+    }
+    assertThat(importAndCheckExport()).isEqualTo(ObjectKind.PLAIN);
   }
 
   @ParameterizedTest
@@ -158,11 +182,15 @@ class UncachedMapOperationsTest {
         .assertSuccess();
   }
 
-  private void importAndCheckExport() {
-    try (EmbeddedServer copy = EmbeddedServer.start()) {
+  /** Returns the kind that the import gave the root. */
+  private ObjectKind importAndCheckExport() {
+    try (EmbeddedServer copy = EmbeddedServer.start();
+        TidemarkClient copyClient = copy.createClientBuilder().connect()) {
       runCommand(new ImportCommand(), "--servers", copy.getAddress(), "--input", getExport())
           .assertSuccess();
+      ObjectKind rootKind = copyClient.beginLatest().loadVersion(handle.rootOid()).kind();
       checkCopy(copy, List.copyOf(keys));
+      return rootKind;
     }
   }
 

@@ -48,6 +48,11 @@ public enum ObjectKind {
     return this == PLAIN || isProtected() || isBlobPart();
   }
 
+  /** Returns whether a version can have it: an object or a node. */
+  public boolean isStored() {
+    return !isMapWrite() && this != PATCH;
+  }
+
   public boolean isBlobPart() {
     return this == BLOB || this == BLOB_CHUNK || this == BLOB_UPLOAD;
   }

@@ -97,6 +97,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] scanDevice(long[] oids, Consumer<Version> visitor) {
+    return store.scanDevice(oids, visitor);
+  }
+
+  @Override
   public boolean verifyOnDevice(long oid) {
     return store.verifyOnDevice(oid);
   }

@@ -2,15 +2,29 @@ package dev.tidemark.storage;
 
 import dev.tidemark.protocol.Version;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** Verification, repair, export and sizes of an {@link ObjectStore}, for any thread. */
 public interface StoreMaintenance {
+  /** The largest record that {@link #scanDevice} reads. */
+  int MAX_SCANNED_BYTES = 2 << 20;
+
   /**
    * Reads the current record of {@code oid} past the page cache, and returns false if it is damaged
    * there. A record that is not synced yet counts as intact.
    */
   default boolean verifyOnDevice(long oid) {
     return true;
+  }
+
+  /**
+   * Reads the current records of {@code oids} past the page cache, in the order that reads fastest,
+   * and passes their versions to {@code visitor}. Returns the OIDs that are left to {@link
+   * #verifyOnDevice} and a load: those whose record is damaged, unsynced, a patch, or above {@link
+   * #MAX_SCANNED_BYTES}.
+   */
+  default long[] scanDevice(long[] oids, Consumer<Version> visitor) {
+    return oids;
   }
 
   /** Has a background thread verify and repair the mirrored files: the index and the manifest. */

@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** The jobs of {@code tidemark bench jobs}, in the order in which they run. */
 public enum OperatorJobKind {
+  VERIFY(1000, VerifyJob::new),
+  EXPORT(800, ExportJob::new),
+  IMPORT(500, ImportJob::new),
   COPY(800, StoreCopyJob::new),
   CATCH_UP(160, CatchUpJob::new);
 

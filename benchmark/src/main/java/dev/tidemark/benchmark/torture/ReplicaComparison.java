@@ -26,7 +26,8 @@ public record ReplicaComparison(long objectCount, List<String> problems) {
       cluster.getServerIndexes().forEach(index -> servers.add(cluster.connect(index, TIMEOUT)));
       return compareRanges(
           firstOid -> {
-            byte[] request = Json.encode(new RangeVerifier.Request(tid, firstOid, Long.MAX_VALUE));
+            byte[] request =
+                Json.encode(new RangeVerifier.Request(tid, firstOid, Long.MAX_VALUE, true));
             return servers.parallelStream()
                 .map(
                     server ->

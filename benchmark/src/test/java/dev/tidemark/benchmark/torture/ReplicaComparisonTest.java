@@ -29,7 +29,7 @@ class ReplicaComparisonTest {
     return ReplicaComparison.compareRanges(
         _ ->
             List.of(
-                new Result(Long.MAX_VALUE, first, List.of()),
-                new Result(Long.MAX_VALUE, second, List.of())));
+                new Result(Long.MAX_VALUE, 0, 0, 0, first, List.of()),
+                new Result(Long.MAX_VALUE, 0, 0, 0, second, List.of())));
   }
 }

@@ -4,145 +4,169 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
-import dev.tidemark.protocol.GarbageOptions;
-import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.operations.ServerChannel;
+import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.admin.RangeVerifier;
-import dev.tidemark.server.admin.RangeVerifier.Entry;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.OutputOptions;
-import dev.tidemark.server.commit.collection.RetiredSet;
 import dev.tidemark.server.status.ServerStatus;
-import dev.tidemark.transport.control.ControlClient;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.LongPredicate;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
-/** Compares every member's copy of one snapshot. */
+/** Runs a {@link RangeComparison} of every range of OIDs. */
 @Command(
     name = "verify",
     description = "Check every server's checksums, their agreement, and all references.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
-  private static final int MAX_LISTED_PROBLEMS = 100;
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A range should take at most this fraction of {@code --timeout}. */
+  private static final int RANGE_TIME_DIVISOR = 10;
 
   record Result(
       long snapshotTid,
       int serverCount,
       long objectCount,
+      long sizeBytes,
       long problemCount,
       List<String> problems) {}
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
-  private final List<String> problems = new ArrayList<>();
-  private long problemCount;
-  private long objectCount;
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description = "Save the progress in this file, and resume from it. It is deleted at the end.")
+  private @Nullable Path stateFile;
 
   @Override
-  public Integer call() {
-    Map<Integer, ControlClient> servers = new LinkedHashMap<>();
-    try (Cluster cluster = new Cluster(connection, "verify");
-        ReadTransaction pin = cluster.pinLatest()) {
+  public Integer call() throws IOException {
+    SequencedMap<Integer, ServerChannel> channelsById = new TreeMap<>();
+    try (Cluster cluster = new Cluster(connection, "verify")) {
       for (Member member : cluster.callAnyServer(ServerStatus::fetch).members()) {
-        servers.put(member.id(), cluster.connect(member.clientAddress()));
+        channelsById.put(member.id(), cluster.openChannel(member.clientAddress()));
       }
-      long tid = pin.getSnapshotTid();
-      long nextOid = cluster.locate(null, tid).nextOid();
-      boolean isImportUnfinished =
-          nextOid <= ImportMarker.OID && pin.loadVersion(ImportMarker.OID).exists();
-      // Only the marker can be loaded during an import, which excludes a collection.
-      LongPredicate isRetired = isImportUnfinished ? _ -> false : loadRetiredOids(pin);
-      Progress progress = new Progress("Verifying", nextOid);
-      for (long oid = 0; oid < nextOid; ) {
-        long endOid =
-            verifyPrefix(servers, new RangeVerifier.Request(tid, oid, nextOid), isRetired);
-        progress.advance(endOid - oid);
-        oid = endOid;
+      VerifyState state;
+      boolean isImportUnfinished;
+      try (ReadTransaction snapshot = cluster.pinLatest()) {
+        long tid = snapshot.getSnapshotTid();
+        long nextOid = cluster.locate(null, tid).nextOid();
+        isImportUnfinished = RangeComparison.isImportUnfinished(snapshot, nextOid);
+        state =
+            new VerifyState(
+                cluster.getClient().getClusterIdentity().clusterId(),
+                List.copyOf(channelsById.keySet()),
+                tid,
+                nextOid,
+                Findings.createEmpty(0));
       }
-      if (isImportUnfinished) {
-        addProblem("An import is unfinished; if it has stopped, repeat its command");
-      }
-      Result result = new Result(tid, servers.size(), objectCount, problemCount, problems);
+      state =
+          verifyRanges(
+              cluster, channelsById, stateFile == null ? state : state.resumeFrom(stateFile));
+      Result result = createResult(state, isImportUnfinished);
       output.printResult(result, () -> formatResult(result));
+      if (stateFile != null) {
+        Files.delete(stateFile);
+      }
+      return (result.problemCount() == 0 ? ExitCode.SUCCESS : ExitCode.CORRUPTION).getCode();
     } finally {
-      servers.values().forEach(ControlClient::close);
+      channelsById.values().forEach(ServerChannel::close);
     }
-    return (problemCount == 0 ? ExitCode.SUCCESS : ExitCode.CORRUPTION).getCode();
   }
 
-  /** A sweep deletes retired objects in any order (G3), so their references may dangle. */
-  private static LongPredicate loadRetiredOids(ReadTransaction snapshot) {
-    if (!snapshot.exists(GarbageOptions.FIRST_RETIRED_SET_OID)) {
-      return _ -> false;
-    }
-    return RetiredSet.decodeObjects(
-            oid -> snapshot.exists(oid) ? ByteBuffer.wrap(snapshot.load(oid)) : null)
-        ::containsOid;
-  }
-
-  /** Verifies the part of the range that every server has answered, and returns its end. */
-  private long verifyPrefix(
-      Map<Integer, ControlClient> servers, RangeVerifier.Request request, LongPredicate isRetired) {
-    List<Integer> memberIds = List.copyOf(servers.keySet());
-    List<RangeVerifier.Result> results =
+  private VerifyState verifyRanges(
+      Cluster cluster, SequencedMap<Integer, ServerChannel> channelsById, VerifyState initialState)
+      throws IOException {
+    VerifyState state = initialState;
+    long nextOid = state.nextOid();
+    saveState(state);
+    Progress progress = new Progress("Verifying", nextOid);
+    progress.skipWork(state.findings().endOid());
+    RangeComparison comparison = new RangeComparison(cluster.getClient(), channelsById);
+    RequestWindow window = new RequestWindow(connection.getTimeout().dividedBy(RANGE_TIME_DIVISOR));
+    Iterator<Findings> ranges =
         Parallel.map(
-                servers.values().stream(),
-                servers.size(),
-                server ->
-                    Json.decode(
-                        server.runCommand(RangeVerifier.COMMAND, Json.encode(request)),
-                        RangeVerifier.Result.class))
-            .toList();
-    long endOid = results.stream().mapToLong(RangeVerifier.Result::endOid).min().orElseThrow();
-    Map<Long, List<Entry>> entriesByOid = new TreeMap<>();
-    for (int server = 0; server < results.size(); server++) {
-      for (Entry entry : results.get(server).entries()) {
-        if (entry.oid() < endOid) {
-          entriesByOid.computeIfAbsent(entry.oid(), _ -> new ArrayList<>()).add(entry);
-          if (entry.digest() == 0) {
-            addProblem("Object " + entry.oid() + " is damaged on server " + memberIds.get(server));
-          }
-        }
+                streamRanges(
+                    channelsById.firstEntry().getValue(), state.findings().endOid(), nextOid),
+                2 * RequestWindow.MAX_REQUEST_COUNT,
+                range ->
+                    window.runRequest(
+                        () ->
+                            comparison.compareRange(
+                                range.firstOid(), range.endOidExclusive(), nextOid)))
+            .iterator();
+    for (long savedNanos = System.nanoTime(); ranges.hasNext(); ) {
+      Findings findings = ranges.next();
+      progress.advance(findings.endOid() - state.findings().endOid(), findings.sizeBytes());
+      state = state.appendRange(findings);
+      if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
+        saveState(state);
+        savedNanos = System.nanoTime();
       }
     }
-    entriesByOid.values().forEach(entries -> compareEntries(entries, results.size()));
-    results.stream()
-        .flatMap(result -> result.danglingReferences().stream())
-        .filter(reference -> reference.oid() < endOid && !isRetired.test(reference.oid()))
-        .distinct()
-        .forEach(
-            reference ->
-                addProblem(
-                    "Object %s refers to object %s, which does not exist"
-                        .formatted(reference.oid(), reference.targetOid())));
-    return endOid;
+    return state;
   }
 
-  /** {@code entries} are of one OID, from the servers that have it. */
-  private void compareEntries(List<Entry> entries, int serverCount) {
-    objectCount += entries.stream().anyMatch(Entry::exists) ? 1 : 0;
-    long digestCount =
-        entries.stream().mapToLong(Entry::digest).filter(digest -> digest != 0).distinct().count();
-    if (digestCount + (entries.size() < serverCount ? 1 : 0) > 1) {
-      addProblem("The servers disagree about object " + entries.getFirst().oid());
+  /** Divides {@code [firstOid, endOid)} lazily, by one server's index. */
+  private static Stream<OidRange> streamRanges(ServerChannel channel, long firstOid, long endOid) {
+    Deque<Long> plannedEndOids = new ArrayDeque<>();
+    LongFunction<OidRange> planner =
+        oid -> {
+          if (plannedEndOids.isEmpty() && oid < endOid) {
+            byte[] request = Json.encode(new RangeVerifier.PlanRequest(oid, endOid));
+            byte[] reply =
+                channel.callServer(
+                    server -> server.runCommand(RangeVerifier.PLAN_COMMAND, request));
+            plannedEndOids.addAll(List.of(Json.decode(reply, Long[].class)));
+          }
+          return new OidRange(oid, oid < endOid ? plannedEndOids.remove() : oid + 1);
+        };
+    return Stream.iterate(
+        planner.apply(firstOid),
+        range -> range.firstOid() < endOid,
+        range -> planner.apply(range.endOidExclusive()));
+  }
+
+  private void saveState(VerifyState state) throws IOException {
+    if (stateFile != null) {
+      state.writeTo(stateFile);
     }
   }
 
-  private void addProblem(String description) {
-    if (++problemCount <= MAX_LISTED_PROBLEMS) {
-      problems.add(description);
+  private static Result createResult(VerifyState state, boolean isImportUnfinished) {
+    Findings findings = state.findings();
+    if (isImportUnfinished) {
+      String problem = "An import is unfinished; if it has stopped, repeat its command";
+      findings = new Findings(0, 0, 0, 1, List.of(problem)).appendRange(findings);
     }
+    return new Result(
+        state.snapshotTid(),
+        state.memberIds().size(),
+        findings.objectCount(),
+        findings.sizeBytes(),
+        findings.problemCount(),
+        findings.problems());
   }
 
   private static String formatResult(Result result) {

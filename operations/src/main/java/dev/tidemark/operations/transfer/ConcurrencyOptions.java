@@ -11,8 +11,8 @@ final class ConcurrencyOptions {
   @Option(
       names = "--concurrency",
       paramLabel = "COUNT",
-      description = "How many parts to transfer at once, 1 to 64. Default: 8.")
-  private int concurrency = 8;
+      description = "How many parts to transfer at once, 1 to 64. Default: 16.")
+  private int concurrency = 16;
 
   int getConcurrency() {
     if (concurrency < 1 || concurrency > MAX_CONCURRENCY) {

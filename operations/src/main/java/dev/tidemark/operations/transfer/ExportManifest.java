@@ -3,8 +3,10 @@ package dev.tidemark.operations.transfer;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.server.command.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,19 +19,38 @@ public record ExportManifest(
   public static final String FORMAT = "tidemark-export/3";
   private static final int VERSION_1_OIDS_PER_PART = 32_768;
 
-  /** The objects from the preceding part's {@code endOid}, or 0, to below this {@code endOid}. */
-  public record Part(long snapshotTid, long endOid, long objectCount, ArchiveFile file) {}
+  /**
+   * The objects from the preceding part's {@code endOid}, or 0, to below this {@code endOid}.
+   *
+   * @param maxObjectBytes the size of its largest object in memory, or 0 if that is unknown
+   * @param nodeDigest see {@link NodeDigest}; 0 if it has no node with its kind
+   */
+  public record Part(
+      long snapshotTid,
+      long endOid,
+      long objectCount,
+      ArchiveFile file,
+      long maxObjectBytes,
+      long nodeDigest) {}
+
+  /** The fields of version 2, by which the marker of an unfinished import names its export. */
+  private record Identity(
+      String format, HistoryPosition position, long nextOid, List<PartIdentity> parts) {}
+
+  private record PartIdentity(long snapshotTid, long endOid, long objectCount, ArchiveFile file) {}
 
   public static ExportManifest readFrom(Archive archive) throws IOException {
-    return archive.readManifest(ExportManifest.class, FORMAT, ExportManifest::addEndOids);
+    return archive.readManifest(ExportManifest.class, FORMAT, ExportManifest::addMissingFields);
   }
 
-  private static void addEndOids(ObjectNode fields) {
+  private static void addMissingFields(ObjectNode fields) {
     long endOid = 0;
     for (JsonNode part : fields.path("parts")) {
       endOid += VERSION_1_OIDS_PER_PART;
-      if (part instanceof ObjectNode partFields && !partFields.has("endOid")) {
-        partFields.put("endOid", Math.min(endOid, fields.path("nextOid").asLong(0)));
+      if (part instanceof ObjectNode partFields) {
+        partFields.putIfAbsent(
+            "endOid", fields.numberNode(Math.min(endOid, fields.path("nextOid").asLong(0))));
+        partFields.put("maxObjectBytes", 0).put("nodeDigest", 0);
       }
     }
   }
@@ -38,5 +59,16 @@ public record ExportManifest(
     return !parts.isEmpty()
         && parts.getLast().endOid() == nextOid
         && parts.stream().allMatch(part -> part.snapshotTid() == position.tid());
+  }
+
+  UUID computeId() {
+    List<PartIdentity> identities =
+        parts.stream()
+            .map(
+                part ->
+                    new PartIdentity(part.snapshotTid, part.endOid, part.objectCount, part.file))
+            .toList();
+    return UUID.nameUUIDFromBytes(
+        Json.encode(new Identity("tidemark-export/2", position, nextOid, identities)));
   }
 }

@@ -38,15 +38,17 @@ final class ExportReader {
   }
 
   void forEachBatch(String activity, Consumer<List<ArchivedObject>> action) {
-    Progress progress = new Progress(activity, parts.size());
+    Progress progress =
+        new Progress(activity, parts.stream().mapToLong(part -> part.file().sizeBytes()).sum());
     Parallel.map(parts.stream(), concurrency, part -> readPart(part, action))
-        .forEach(_ -> progress.advance(1));
+        .forEach(part -> progress.advance(part.file().sizeBytes()));
   }
 
   private Part readPart(Part part, Consumer<List<ArchivedObject>> action) throws IOException {
-    // Until a part has been read once, only its file's size bounds its batches.
-    int chargedBytes =
-        Math.clamp(maxBatchBytes.getOrDefault(part, part.file().sizeBytes()), 0, budgetBytes);
+    // Until a part of version 2 has been read once, only its file's size bounds its batches.
+    long boundBytes =
+        part.maxObjectBytes() == 0 ? part.file().sizeBytes() : BATCH_BYTES + part.maxObjectBytes();
+    int chargedBytes = Math.clamp(maxBatchBytes.getOrDefault(part, boundBytes), 0, budgetBytes);
     availableBytes.acquireUninterruptibly(chargedBytes);
     try {
       archive.readRecords(

@@ -1,39 +1,42 @@
 package dev.tidemark.operations.transfer;
 
-import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.ServerChannel;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.archive.ReferenceList;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.admin.CommitListing.Page;
+import dev.tidemark.server.admin.ExportPages;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.transport.control.ControlClient;
-import dev.tidemark.tree.ExportedRoots;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.PeekableLongIterator;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
@@ -41,23 +44,25 @@ import org.roaringbitmap.longlong.Roaring64Bitmap;
  * what has changed in the parts that it already has, so it never depends on old versions.
  */
 final class Exporter {
-  private static final int OBJECTS_PER_PART = 32_768;
-  private static final int LOAD_BATCH_OIDS = 256;
-  private static final int LOAD_BATCH_BYTES = 4 << 20;
 
-  /** The part at {@code index}, which covers {@code oids} and nothing else below {@code endOid}. */
-  private record PartPlan(int index, long endOid, long[] oids) {}
+  /** The manifest grows with the export, so it is not rewritten for every part. */
+  private static final long MANIFEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The part at {@code index}, which covers {@code [firstOid, endOid)}. */
+  private record PartPlan(int index, long firstOid, long endOid) {}
 
   private final Cluster cluster;
+  private final ServerChannel planChannel;
   private final Archive archive;
   private final int concurrency;
   private final Roaring64Bitmap changedOids = new Roaring64Bitmap();
 
-  /** Of the objects that fit no batch, all parts together hold one at a time. */
-  private final Object largeObjectLock = new Object();
+  /** The files of replaced parts, which the stored manifest still lists. */
+  private final List<String> replacedNames = new ArrayList<>();
 
   Exporter(Cluster cluster, Archive archive, int concurrency) {
     this.cluster = cluster;
+    this.planChannel = cluster.openChannelToAnyServer();
     this.archive = archive;
     this.concurrency = concurrency;
   }
@@ -67,7 +72,8 @@ final class Exporter {
     if (previous != null && previous.isComplete()) {
       throw new CommandException(ExitCode.IN_USE, "The directory already holds a complete export");
     }
-    try (ReadTransaction pin = cluster.pinLatest()) {
+    try (planChannel;
+        ReadTransaction pin = cluster.pinLatest()) {
       if (pin.loadVersion(ImportMarker.OID).exists()) {
         throw new CommandException(
             ExitCode.UNAVAILABLE, "An import into the database is unfinished; finish it first");
@@ -86,6 +92,7 @@ final class Exporter {
           new ExportManifest(ExportManifest.FORMAT, location.position(), location.nextOid(), parts);
       archive.writeManifest(manifest);
       Progress progress = new Progress("Exporting", manifest.nextOid());
+      ObjectDownload download = new ObjectDownload(cluster, location.position());
       Iterator<Part> written =
           Parallel.map(
                   Stream.iterate(
@@ -95,17 +102,15 @@ final class Exporter {
                   concurrency,
                   plan ->
                       writePart(
+                          download,
                           tid,
                           plan,
                           reusable && plan.index() < earlierParts.size()
                               ? earlierParts.get(plan.index())
-                              : null))
+                              : null,
+                          progress))
               .iterator();
-      for (int index = 0; written.hasNext(); index++) {
-        Part part = written.next();
-        progress.advance(part.endOid() - (index == 0 ? 0 : parts.get(index - 1).endOid()));
-        recordPart(manifest, index, part);
-      }
+      recordParts(manifest, written);
       return manifest;
     }
   }
@@ -113,22 +118,21 @@ final class Exporter {
   /** Returns a plan whose index is negative after the last part. */
   private PartPlan planNextPart(PartPlan plan, List<Part> earlierParts, Location location) {
     return plan.endOid() == location.nextOid()
-        ? new PartPlan(-1, plan.endOid(), new long[0])
+        ? new PartPlan(-1, plan.endOid(), plan.endOid())
         : planPart(plan.index() + 1, plan.endOid(), earlierParts, location);
   }
 
-  /** A part of an interrupted run keeps its range. A new one ends after a number of objects. */
+  /**
+   * A part of an interrupted run keeps its range. A new one ends after a number of objects or
+   * bytes.
+   */
   private PartPlan planPart(int index, long firstOid, List<Part> earlierParts, Location location) {
-    boolean earlier = index < earlierParts.size();
-    long limitOid = earlier ? earlierParts.get(index).endOid() : location.nextOid();
-    long[] oids =
-        cluster
-            .getClient()
-            .listOids(location.position().tid(), firstOid, limitOid)
-            .limit(earlier ? Long.MAX_VALUE : OBJECTS_PER_PART)
-            .toArray();
-    boolean full = !earlier && oids.length == OBJECTS_PER_PART;
-    return new PartPlan(index, full ? oids[oids.length - 1] + 1 : limitOid, oids);
+    long endOid =
+        index < earlierParts.size()
+            ? earlierParts.get(index).endOid()
+            : planChannel.callServer(
+                server -> ExportPages.fetchPartEnd(server, firstOid, location.nextOid()));
+    return new PartPlan(index, firstOid, endOid);
   }
 
   /** Returns whether the change log still tells what changed since {@code parts} were written. */
@@ -153,94 +157,95 @@ final class Exporter {
     return true;
   }
 
-  private void recordPart(ExportManifest manifest, int index, Part part) throws IOException {
-    Part replaced = null;
-    if (index < manifest.parts().size()) {
-      replaced = manifest.parts().set(index, part);
-    } else {
-      manifest.parts().add(part);
-    }
-    archive.writeManifest(manifest);
-    if (replaced != null && !replaced.file().name().equals(part.file().name())) {
-      Files.delete(archive.resolve(replaced.file().name()));
-    }
-  }
-
-  private Part writePart(long tid, PartPlan plan, @Nullable Part earlier) throws IOException {
-    LongAdder objectCount = new LongAdder();
-    ArchiveFile file =
-        archive.<ArchivedObject>writeRecords(
-            String.format(Locale.ROOT, "part-%06d-%d.cbor", plan.index(), tid),
-            writer -> {
-              Consumer<ArchivedObject> output = writer.andThen(_ -> objectCount.increment());
-              LongStream oids = LongStream.of(plan.oids());
-              if (earlier != null) {
-                archive.forEachRecord(
-                    earlier.file(),
-                    ArchivedObject.class,
-                    object -> {
-                      if (!isChanged(object.oid())) {
-                        output.accept(object);
-                      }
-                    });
-                oids = oids.filter(this::isChanged);
-              }
-              loadObjects(tid, oids.toArray(), output);
-            });
-    return new Part(tid, plan.endOid(), objectCount.sum(), file);
-  }
-
-  private synchronized boolean isChanged(long oid) {
-    return changedOids.contains(oid);
-  }
-
-  private void loadObjects(long tid, long[] oids, Consumer<ArchivedObject> output) {
-    try (ReadTransaction scan = cluster.beginScan(tid)) {
-      int batchOids = 1;
-      for (int start = 0; start < oids.length; ) {
-        long[] batch =
-            Arrays.copyOfRange(oids, start, Math.min(start + Math.max(batchOids, 1), oids.length));
-        start += batch.length;
-        Deque<ObjectVersion> loaded =
-            new ArrayDeque<>(
-                batchOids == 0 ? List.of() : scan.loadVersionsWithin(LOAD_BATCH_BYTES, batch));
-        long maxObjectBytes = 1;
-        for (long oid : batch) {
-          long objectBytes =
-              !loaded.isEmpty() && loaded.getFirst().oid() == oid
-                  ? writeObject(loaded.removeFirst(), output)
-                  : transferSingly(scan, oid, output);
-          maxObjectBytes = Math.max(maxObjectBytes, objectBytes);
+  private void recordParts(ExportManifest manifest, Iterator<Part> written) throws IOException {
+    List<Part> parts = manifest.parts();
+    long savedNanos = System.nanoTime() - MANIFEST_INTERVAL_NANOS;
+    for (int index = 0; written.hasNext(); index++) {
+      Part part = written.next();
+      if (index == parts.size()) {
+        parts.add(part);
+      } else {
+        String replacedName = parts.set(index, part).file().name();
+        if (!replacedName.equals(part.file().name())) {
+          replacedNames.add(replacedName);
         }
-        // Sizes are known only after a load, so each batch predicts the next; 0 means one large
-        // object.
-        batchOids =
-            Math.clamp(
-                LOAD_BATCH_BYTES / maxObjectBytes, 0, Math.min(2 * batch.length, LOAD_BATCH_OIDS));
+      }
+      if (System.nanoTime() - savedNanos >= MANIFEST_INTERVAL_NANOS) {
+        saveManifest(manifest);
+        savedNanos = System.nanoTime();
+      }
+    }
+    saveManifest(manifest);
+    deleteUnlistedParts(manifest);
+  }
+
+  private void saveManifest(ExportManifest manifest) throws IOException {
+    archive.writeManifest(manifest);
+    for (String name : replacedNames) {
+      Files.delete(archive.resolve(name));
+    }
+    replacedNames.clear();
+  }
+
+  /** An interrupted run leaves the parts that it had not recorded yet. */
+  private void deleteUnlistedParts(ExportManifest manifest) throws IOException {
+    Set<String> names =
+        manifest.parts().stream().map(part -> part.file().name()).collect(Collectors.toSet());
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(archive.resolve(""), "part-*-*.cbor*")) {
+      for (Path file : files) {
+        if (!names.contains(file.getFileName().toString())) {
+          Files.delete(file);
+        }
       }
     }
   }
 
-  private long transferSingly(ReadTransaction scan, long oid, Consumer<ArchivedObject> output) {
-    synchronized (largeObjectLock) {
-      // loadVersion would retain a copy of the references for read-ahead.
-      return writeObject(scan.loadVersions(oid).getFirst(), output);
-    }
+  private Part writePart(
+      ObjectDownload download, long tid, PartPlan plan, @Nullable Part earlier, Progress progress)
+      throws IOException {
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
+    LongAdder nodeDigest = new LongAdder();
+    ArchiveFile file =
+        archive.<ArchivedObject>writeRecords(
+            String.format(Locale.ROOT, "part-%06d-%d.cbor", plan.index(), tid),
+            writer -> {
+              Consumer<ArchivedObject> output =
+                  object -> {
+                    writer.accept(object);
+                    sizes.accept(object.getSizeBytes());
+                    nodeDigest.add(NodeDigest.computeDigest(object));
+                  };
+              // A part of version 2 or older has no size, and holds its nodes as plain objects.
+              if (earlier == null || earlier.maxObjectBytes() == 0) {
+                download.scanRange(plan.firstOid(), plan.endOid(), output);
+                return;
+              }
+              archive.forEachRecord(
+                  earlier.file(),
+                  ArchivedObject.class,
+                  object -> {
+                    if (!isChanged(object.oid())) {
+                      output.accept(object);
+                    }
+                  });
+              download.loadObjects(listChangedOids(plan), output);
+            });
+    progress.advance(plan.endOid() - plan.firstOid(), file.sizeBytes());
+    return new Part(
+        tid, plan.endOid(), sizes.getCount(), file, Math.max(1, sizes.getMax()), nodeDigest.sum());
   }
 
-  /** Returns the object's size. */
-  private static long writeObject(ObjectVersion version, Consumer<ArchivedObject> output) {
-    ArchivedObject object =
-        new ArchivedObject(
-            version.oid(),
-            version.data(),
-            ReferenceList.wrapOids(
-                ExportedRoots.appendKind(version.oid(), version.kind(), version.referencedOids())),
-            version.referencesComplete(),
-            (version.kind().isObject() ? version.kind() : ObjectKind.PLAIN).getCode());
-    if (version.exists()) {
-      output.accept(object);
+  private synchronized long[] listChangedOids(PartPlan plan) {
+    LongList oids = new LongArrayList();
+    for (PeekableLongIterator iterator = changedOids.getLongIteratorFrom(plan.firstOid());
+        iterator.hasNext() && iterator.peekNext() < plan.endOid(); ) {
+      oids.add(iterator.next());
     }
-    return object.getSizeBytes();
+    return oids.toLongArray();
+  }
+
+  private synchronized boolean isChanged(long oid) {
+    return changedOids.contains(oid);
   }
 }

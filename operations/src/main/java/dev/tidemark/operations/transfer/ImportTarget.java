@@ -8,6 +8,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.nio.charset.StandardCharsets;
@@ -26,8 +27,9 @@ final class ImportTarget {
    * A marker that names its export.
    *
    * @param allocatedEndOid applications may hold lower OIDs from before the import
+   * @param admitsNodes whether the import may create the nodes of maps with their kind
    */
-  record Marker(long tid, long allocatedEndOid) {}
+  record Marker(long tid, long allocatedEndOid, boolean admitsNodes) {}
 
   private static final byte[] UNCONFIRMED = "unconfirmed".getBytes(StandardCharsets.UTF_8);
 
@@ -55,8 +57,8 @@ final class ImportTarget {
   }
 
   /** Creates the marker, or refuses a database that was written after {@code listedTid}. */
-  Marker createMarker(long readTid, long listedTid, String source) {
-    long unconfirmedTid = storeMarker(readTid, UNCONFIRMED);
+  Marker createMarker(long readTid, long listedTid, String source, boolean admitsNodes) {
+    long unconfirmedTid = storeMarker(readTid, UNCONFIRMED, ObjectKind.PLAIN);
     Change first;
     try (Stream<Change> changes = client.changesSince(listedTid)) {
       first = changes.findFirst().orElseThrow();
@@ -68,7 +70,8 @@ final class ImportTarget {
     // The marker has stopped all allocations, and the import has not claimed anything yet.
     long allocatedEndOid = client.claimOids(0);
     byte[] data = (source + " " + allocatedEndOid).getBytes(StandardCharsets.UTF_8);
-    return new Marker(storeMarker(unconfirmedTid, data), allocatedEndOid);
+    ObjectKind kind = admitsNodes ? ImportMarker.NODE_ADMITTING_KIND : ObjectKind.PLAIN;
+    return new Marker(storeMarker(unconfirmedTid, data, kind), allocatedEndOid, admitsNodes);
   }
 
   /** Decodes the marker of an earlier run, and refuses it unless it names {@code source}. */
@@ -82,7 +85,9 @@ final class ImportTarget {
           "The database holds an unfinished import of other data; import needs a new database");
     }
     return new Marker(
-        stored.startTid(), matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1)));
+        stored.startTid(),
+        matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1)),
+        stored.kind() == ImportMarker.NODE_ADMITTING_KIND);
   }
 
   /** Deletes the marker, provided that the database has exactly {@code exportedOids}. */
@@ -136,19 +141,18 @@ final class ImportTarget {
     return transaction.checkCurrent(ImportMarker.OID, markerTid);
   }
 
-  private long storeMarker(long readTid, byte[] data) {
-    return client
-        .begin()
-        .setLabel(ImportMarker.LABEL)
-        .storeIfCurrent(ImportMarker.OID, readTid, data, References.of())
-        .commit();
+  private long storeMarker(long readTid, byte[] data, ObjectKind kind) {
+    Transaction transaction = client.begin().setLabel(ImportMarker.LABEL);
+    transaction.runProtectedWrites(
+        kind, () -> transaction.storeIfCurrent(ImportMarker.OID, readTid, data, References.of()));
+    return transaction.commit();
   }
 
   private Transaction beginMarkerDeletion(long markerTid) {
-    return client
-        .beginLatest()
-        .setLabel(ImportMarker.LABEL)
-        .deleteIfCurrent(ImportMarker.OID, markerTid);
+    Transaction transaction = client.beginLatest().setLabel(ImportMarker.LABEL);
+    transaction.runProtectedWrites(
+        ObjectKind.PLAIN, () -> transaction.deleteIfCurrent(ImportMarker.OID, markerTid));
+    return transaction;
   }
 
   static CommandException createRestoreError() {

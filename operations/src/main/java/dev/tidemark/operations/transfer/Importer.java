@@ -18,13 +18,12 @@ import dev.tidemark.protocol.OidGaps;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.command.Json;
+import dev.tidemark.tree.ExportedRoots;
 import dev.tidemark.tree.NodeCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -52,6 +51,7 @@ final class Importer {
   private final ExportReader reader;
   private final ImportTarget target;
   private final LongAdder createdCount = new LongAdder();
+  private final LongAdder nodeDigest = new LongAdder();
 
   // Guarded by this object's monitor while parts are read.
   private final Roaring64Bitmap presentOids = new Roaring64Bitmap();
@@ -81,7 +81,7 @@ final class Importer {
     // The marker takes the database out of service, so all that can be refused is refused first.
     reader.forEachBatch("Checking", this::inspectObjects);
     referencedOids.andNot(exportedOids);
-    String source = "export " + UUID.nameUUIDFromBytes(Json.encode(manifest));
+    String source = "export " + manifest.computeId();
     target.deleteUnconfirmedMarker();
     ObjectVersion storedMarker;
     long listedTid;
@@ -99,7 +99,12 @@ final class Importer {
       checkOidsAreWritable(deletedOids);
       if (marker == null && (presentOids.isEmpty() || !compareWithPresentObjects())) {
         checkAllocatedOidCount();
-        marker = target.createMarker(storedMarker.startTid(), listedTid, source);
+        boolean isUnwritten =
+            LongStream.concat(presentOids.stream(), deletedOids.stream())
+                .noneMatch(oid -> oid < Limits.END_CLIENT_OID);
+        marker =
+            target.createMarker(
+                storedMarker.startTid(), listedTid, source, isUnwritten && hasUnmodifiedNodes());
       }
       if (marker != null) {
         client.claimOids(computeHighestClaimedOid());
@@ -121,8 +126,19 @@ final class Importer {
     return new Result(createdCount.sum(), referencedOids.getLongCardinality());
   }
 
+  private boolean hasUnmodifiedNodes() {
+    long exportedDigest =
+        manifest.parts().stream().mapToLong(ExportManifest.Part::nodeDigest).sum();
+    return exportedDigest != 0 && nodeDigest.sum() == exportedDigest;
+  }
+
+  private void inspectObjects(List<ArchivedObject> batch) {
+    recordObjects(batch);
+    nodeDigest.add(batch.stream().mapToLong(NodeDigest::computeDigest).sum());
+  }
+
   /** Records the OIDs and references of {@code batch}, and refuses an invalid object. */
-  private synchronized void inspectObjects(List<ArchivedObject> batch) {
+  private synchronized void recordObjects(List<ArchivedObject> batch) {
     for (ArchivedObject object : batch) {
       long oid = object.oid();
       if (oid < 0 || oid >= manifest.nextOid() || exportedOids.contains(oid)) {
@@ -138,7 +154,7 @@ final class Importer {
             "object %s refers to an OID outside [0, %s]".formatted(oid, Limits.MAX_OID));
       }
       if (!ObjectKind.isKnownCode(object.kind())
-          || !ObjectKind.fromCode(object.kind()).isObject()) {
+          || !ObjectKind.fromCode(object.kind()).isStored()) {
         throw createInvalidObjectError("object %s has the kind %s".formatted(oid, object.kind()));
       }
       if (object.kind() == ObjectKind.MAP_DESCRIPTOR.getCode()) {
@@ -187,7 +203,7 @@ final class Importer {
 
   private void writeObjects(Marker marker, Roaring64Bitmap deletedOids, boolean resumed) {
     long markerTid = marker.tid();
-    reader.forEachBatch("Importing", batch -> createObjects(batch, markerTid, resumed));
+    reader.forEachBatch("Importing", batch -> createObjects(batch, marker, resumed));
     // An application may hold one of these OIDs from before the import. A deletion is permanent, so
     // the references stay dangling, also those that the export does not list.
     Roaring64Bitmap absentOids = referencedOids.clone();
@@ -232,22 +248,32 @@ final class Importer {
     }
   }
 
-  private void createObjects(List<ArchivedObject> batch, long markerTid, boolean resumed) {
+  private void createObjects(List<ArchivedObject> batch, Marker marker, boolean resumed) {
     List<ArchivedObject> objects = selectObjects(batch, false);
     List<Long> oids = objects.stream().map(ArchivedObject::oid).toList();
     Consumer<Transaction> addWrites =
-        transaction -> objects.forEach(object -> createObject(object, transaction));
-    if (!oids.isEmpty() && commitBatch(oids, markerTid, resumed, addWrites)) {
+        transaction ->
+            objects.forEach(object -> createObject(object, marker.admitsNodes(), transaction));
+    if (!oids.isEmpty() && commitBatch(oids, marker.tid(), resumed, addWrites)) {
       createdCount.add(oids.size());
     }
   }
 
-  private void createObject(ArchivedObject object, Transaction transaction) {
+  /**
+   * Unless {@code keepsNodes}, a node becomes a plain object, whose map the servers verify (M0).
+   */
+  private void createObject(ArchivedObject object, boolean keepsNodes, Transaction transaction) {
     byte[] data = requireData(object);
     long[] oids = object.references().streamOids().toArray();
+    ObjectKind kind = ObjectKind.fromCode(object.kind());
+    if (!keepsNodes && !kind.isObject()) {
+      oids = ExportedRoots.appendKind(object.oid(), kind, oids);
+      kind = ObjectKind.PLAIN;
+    }
+    if (kind.isObject() && isProtectedNode(data, oids)) {
+      kind = ObjectKind.PROTECTED;
+    }
     References references = object.referencesComplete() ? References.of(oids) : References.UNKNOWN;
-    ObjectKind kind =
-        isProtectedNode(data, oids) ? ObjectKind.PROTECTED : ObjectKind.fromCode(object.kind());
     if (kind != ObjectKind.PLAIN) {
       transaction.runProtectedWrites(
           kind, () -> transaction.create(object.oid(), data, references));
@@ -260,10 +286,14 @@ final class Importer {
    * The nodes of an index stay objects until the first operation on their map. The last reference
    * of an exported node is its root.
    */
-  private synchronized boolean isProtectedNode(byte[] data, long[] referencedOids) {
+  private boolean isProtectedNode(byte[] data, long[] referencedOids) {
     return referencedOids.length > 0
-        && protectedRootOids.contains(referencedOids[referencedOids.length - 1])
-        && NodeCodec.isNode(ByteBuffer.wrap(data));
+        && NodeCodec.isNode(ByteBuffer.wrap(data))
+        && isProtectedRoot(referencedOids[referencedOids.length - 1]);
+  }
+
+  private synchronized boolean isProtectedRoot(long oid) {
+    return protectedRootOids.contains(oid);
   }
 
   /** Returns false if an interrupted run has already written {@code oids}. */

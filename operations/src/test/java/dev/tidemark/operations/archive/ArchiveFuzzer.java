@@ -94,7 +94,7 @@ public final class ArchiveFuzzer {
               ExportManifest.FORMAT,
               position,
               10,
-              List.of(new ExportManifest.Part(5, 10, 1, file))));
+              List.of(new ExportManifest.Part(5, 10, 1, file, 0, 0))));
       seeds.add(readSeed(1, MANIFEST));
       // Version 1 has no checksum, so its mutations reach the fields' validation.
       for (byte[] seed : List.copyOf(seeds)) {

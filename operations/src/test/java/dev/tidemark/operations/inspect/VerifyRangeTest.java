@@ -32,9 +32,9 @@ class VerifyRangeTest {
       }
 
       RangeVerifier.Result first =
-          verifyRange(control, new RangeVerifier.Request(tid, firstOid, endOid));
+          verifyRange(control, new RangeVerifier.Request(tid, firstOid, endOid, true));
       RangeVerifier.Result second =
-          verifyRange(control, new RangeVerifier.Request(tid, first.endOid(), endOid));
+          verifyRange(control, new RangeVerifier.Request(tid, first.endOid(), endOid, true));
 
       assertThat(first.entries()).hasSize(8);
       assertThat(second.entries())

@@ -23,8 +23,8 @@ import dev.tidemark.operations.inspect.VerifyCommand;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -378,7 +378,10 @@ class TransferTest {
       var position = new HistoryPosition(UUID.randomUUID(), UUID.randomUUID(), 1);
       archive.writeManifest(
           new ExportManifest(
-              ExportManifest.FORMAT, position, 2, List.of(new ExportManifest.Part(1, 2, 1, file))));
+              ExportManifest.FORMAT,
+              position,
+              2,
+              List.of(new ExportManifest.Part(1, 2, 1, file, 0, 0))));
     }
 
     runImport().assertSuccess("Imported 1 objects");
@@ -418,6 +421,28 @@ class TransferTest {
   }
 
   @Test
+  void onlyAnImportIntoAnUnwrittenDatabaseCreatesNodes() {
+    long oid = reader.allocateOids(2);
+    long listedTid = reader.begin().create(oid + 1, DATA).commit();
+    ImportTarget importTarget = new ImportTarget(reader);
+    assertThatThrownBy(() -> importTarget.createMarker(0, listedTid, "export", true))
+        .hasMessageContaining("without any object");
+
+    long plainMarkerTid = reader.beginLatest().loadVersion(ImportMarker.OID).startTid();
+    Transaction batch = importTarget.beginBatch(plainMarkerTid);
+    batch.runProtectedWrites(ObjectKind.ROOT, () -> batch.create(oid, DATA));
+    assertThatThrownBy(batch::commit).hasMessageContaining("without any object");
+  }
+
+  @Test
+  void applicationCannotPutPartialMapsIntoService() {
+    new ImportTarget(reader).createMarker(0, reader.beginLatest().getSnapshotTid(), "export", true);
+
+    assertThatThrownBy(() -> reader.beginLatest().delete(ImportMarker.OID).commit())
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void applicationCannotDeleteAnAbsentMarker() {
     assertThatThrownBy(() -> reader.begin().delete(ImportMarker.OID).commit())
         .isInstanceOf(RefusedException.class)
@@ -447,7 +472,7 @@ class TransferTest {
       var file = ExportManifest.readFrom(archive).parts().getFirst().file();
       var parts =
           LongStream.range(0, 8)
-              .mapToObj(endOid -> new ExportManifest.Part(0, endOid, 20_000, file))
+              .mapToObj(endOid -> new ExportManifest.Part(0, endOid, 20_000, file, 0, 0))
               .toList();
       new ExportReader(archive, parts, 8, 1 << 20)
           .forEachBatch(
@@ -474,7 +499,7 @@ class TransferTest {
   /** Stores the export's marker as release 0.2 did, without checking the target. */
   private long storeMarker() throws IOException {
     try (Archive archive = Archive.openForReading(getExport())) {
-      UUID exportId = UUID.nameUUIDFromBytes(Json.encode(ExportManifest.readFrom(archive)));
+      UUID exportId = ExportManifest.readFrom(archive).computeId();
       return reader
           .beginLatest()
           .setLabel(ImportMarker.LABEL)

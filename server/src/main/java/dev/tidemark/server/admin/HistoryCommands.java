@@ -16,7 +16,7 @@ import dev.tidemark.transport.tls.Role;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the commands with which backups and exports follow one history, and verifies ranges. */
+/** Answers the commands with which backups and exports follow one history. */
 public final class HistoryCommands {
   private static final String LOCATE = "history.locate";
 
@@ -119,15 +119,7 @@ public final class HistoryCommands {
             Json.encode(
                 UsagePages.answerRequest(
                     replica.get().getStore(), Json.decode(body, UsagePages.Request.class))));
-    commands.register(
-        RangeVerifier.COMMAND,
-        Role.ADMIN,
-        body -> {
-          RangeVerifier.Request request = Json.decode(body, RangeVerifier.Request.class);
-          Replica current = replica.get();
-          awaitTid(current.getCore(), request.snapshotTid());
-          return Json.encode(RangeVerifier.verify(current, request));
-        });
+    new ScanCommands(replica).registerCommands(commands);
   }
 
   /**
@@ -147,7 +139,7 @@ public final class HistoryCommands {
         state.getHistoryPosition(request.tid()), state.getHorizonTid(), state.getNextOid());
   }
 
-  private static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {
+  static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {
     if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
       throw new ControlException(
           ErrorCode.INVALID_REQUEST,
@@ -156,7 +148,7 @@ public final class HistoryCommands {
   }
 
   /** The caller learned {@code tid} from a server that may be a moment ahead of this one. */
-  private static ReplicatedState awaitTid(ServerCore core, long tid) throws InterruptedException {
+  static ReplicatedState awaitTid(ServerCore core, long tid) throws InterruptedException {
     for (int attempt = 0; attempt < 200; attempt++) {
       ReplicatedState state = core.getState();
       if (state.getLastTid() >= tid) {

@@ -2,27 +2,44 @@ package dev.tidemark.server.admin;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.ErrorCode;
-import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.server.replica.Replica;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.StoreReader;
-import dev.tidemark.transport.control.ControlException;
+import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.OidBatch;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range of OIDs from one server's store at one snapshot, for {@code tidemark verify}. */
+/**
+ * Reads a range of OIDs from one server's device at one snapshot, for {@code tidemark verify}. It
+ * repairs nothing. One thread owns it.
+ */
 public final class RangeVerifier {
   public static final String COMMAND = "verify.range";
-  private static final int MAX_OID_COUNT = 8192;
+  public static final String PLAN_COMMAND = "verify.plan";
+  private static final long MAX_STORED_BYTES = 4 << 20;
+  private static final int PLANNED_RANGE_COUNT = 64;
 
   /** A range ends after this many uncompressed bytes, so that its reply precedes the timeout. */
-  private static final long MAX_RANGE_BYTES = 64 << 20;
+  private static final long MAX_EXPANDED_BYTES = 64 << 20;
 
-  /** Asks for the first objects in {@code [firstOid, endOid)}. */
-  public record Request(long snapshotTid, long firstOid, long endOid) {}
+  /**
+   * Asks for the first objects in {@code [firstOid, endOid)}.
+   *
+   * @param listsEntries whether the result has its entries even if none is damaged
+   */
+  public record Request(long snapshotTid, long firstOid, long endOid, boolean listsEntries) {}
+
+  /** Asks for the ends of the first ranges into which {@code [firstOid, endOid)} divides. */
+  public record PlanRequest(long firstOid, long endOid) {}
 
   /**
    * An object that exists or was deleted at the snapshot.
@@ -37,76 +54,172 @@ public final class RangeVerifier {
   /**
    * What the range holds below {@code endOid}, which may be lower than the request's.
    *
+   * @param digest of all its entries
+   * @param sizeBytes of the stored versions
    * @param danglingReferences the first of each object
    */
   public record Result(
-      long endOid, List<Entry> entries, List<DanglingReference> danglingReferences) {}
+      long endOid,
+      long digest,
+      long objectCount,
+      long sizeBytes,
+      List<Entry> entries,
+      List<DanglingReference> danglingReferences) {}
 
-  private RangeVerifier() {}
+  private final ObjectStore store;
+  private final Request request;
+  private final Lock largeObjectLock;
+  private final OidBatch batch;
 
-  static Result verify(Replica replica, Request request) {
-    if (request.firstOid() < 0 || request.endOid() < request.firstOid()) {
-      throw new ControlException(
-          ErrorCode.INVALID_REQUEST,
-          "[%s, %s) is not a range of OIDs".formatted(request.firstOid(), request.endOid()));
-    }
-    StoreReader store = replica.getStore();
-    long snapshotTid = request.snapshotTid();
-    long[] oids = store.listOids(request.firstOid(), request.endOid(), MAX_OID_COUNT);
-    List<Entry> entries = new ArrayList<>();
-    List<DanglingReference> dangling = new ArrayList<>();
-    long endOid = oids.length == MAX_OID_COUNT ? oids[oids.length - 1] + 1 : request.endOid();
-    long rangeBytes = 0;
-    for (long oid : oids) {
-      if (rangeBytes >= MAX_RANGE_BYTES) {
-        endOid = oid;
-        break;
-      }
-      Version version = loadIfIntact(store, oid, snapshotTid);
-      if (version == null) {
-        entries.add(new Entry(oid, 0, false));
-        continue;
-      }
-      // Servers may differ in whether they store a version compressed.
-      byte[] envelope = version.envelope() == null ? null : Compression.expand(version.envelope());
-      rangeBytes += envelope == null ? 0 : envelope.length;
-      long checksum = envelope == null ? 0 : Envelope.getChecksum(envelope);
-      if (version.startTid() != 0) {
-        entries.add(
-            new Entry(oid, (version.startTid() ^ (checksum << 31)) << 1 | 1, envelope != null));
-      }
-      if (envelope != null) {
-        Envelope.streamReferencedOids(envelope)
-            .filter(target -> isAbsent(store, target, snapshotTid))
-            .findFirst()
-            .ifPresent(target -> dangling.add(new DanglingReference(oid, target)));
-      }
-    }
-    Refused tooOld = replica.getCore().getState().findSnapshotError(snapshotTid);
-    if (tooOld != null) {
-      throw new ControlException(tooOld.code(), tooOld.reason());
-    }
-    return new Result(endOid, entries, dangling);
+  /** By index in the batch, with null for an OID that is not checked yet or has no version. */
+  private final @Nullable Entry[] entries;
+
+  private final List<DanglingReference> danglingReferences = new ArrayList<>();
+  private long storedBytes;
+  private long expandedBytes;
+
+  /** Holds {@code largeObjectLock} while it has an object above 2 MiB in memory. */
+  RangeVerifier(ObjectStore store, Request request, Lock largeObjectLock) {
+    this.store = store;
+    this.request = request;
+    this.largeObjectLock = largeObjectLock;
+    batch = OidBatch.selectBatch(store, request.firstOid(), request.endOid(), MAX_STORED_BYTES);
+    entries = new Entry[batch.oids().length];
   }
 
-  private static boolean isAbsent(StoreReader store, long oid, long snapshotTid) {
+  static List<Long> planRanges(ObjectStore store, PlanRequest request) {
+    List<Long> endOids = new ArrayList<>();
+    for (long oid = request.firstOid();
+        oid < request.endOid() && endOids.size() < PLANNED_RANGE_COUNT; ) {
+      oid = OidBatch.selectBatch(store, oid, request.endOid(), MAX_STORED_BYTES).endOid();
+      endOids.add(oid);
+    }
+    return endOids;
+  }
+
+  /** The caller checks the horizon afterwards. */
+  Result verifyRange(LongConsumer throttle) {
+    throttle.accept(batch.sizeBytes());
+    long[] oids = batch.oids();
+    LongSet unscannedOids = new LongOpenHashSet(store.scanDevice(oids, this::checkScannedVersion));
+    for (int index = 0; index < oids.length; index++) {
+      if (entries[index] == null) {
+        if (index > 0 && expandedBytes >= MAX_EXPANDED_BYTES) {
+          return createResult(oids[index]);
+        }
+        entries[index] =
+            unscannedOids.contains(oids[index]) && !store.verifyOnDevice(oids[index])
+                ? new Entry(oids[index], 0, false)
+                : loadAndCheckVersion(oids[index]);
+      }
+    }
+    return createResult(batch.endOid());
+  }
+
+  private void checkScannedVersion(Version version) {
+    if (version.startTid() <= request.snapshotTid()
+        && expandedBytes < MAX_EXPANDED_BYTES
+        && !isLarge(version)) {
+      entries[Arrays.binarySearch(batch.oids(), version.oid())] = checkVersion(version);
+    }
+  }
+
+  private @Nullable Entry loadAndCheckVersion(long oid) {
+    if (store.estimateLoadBytes(oid, request.snapshotTid()) <= ObjectStore.MAX_SCANNED_BYTES) {
+      Version version = loadIfIntact(oid);
+      if (version == null || !isLarge(version)) {
+        return version == null ? new Entry(oid, 0, false) : checkVersion(version);
+      }
+    }
+    largeObjectLock.lock();
+    try {
+      Version version = loadIfIntact(oid);
+      return version == null ? new Entry(oid, 0, false) : checkVersion(version);
+    } finally {
+      largeObjectLock.unlock();
+    }
+  }
+
+  /** Returns whether {@code version} expands beyond the size that scans may hold concurrently. */
+  static boolean isLarge(Version version) {
+    byte[] envelope = version.envelope();
+    return envelope != null
+        && envelope.length > Integer.BYTES
+        && Compression.getExpandedBytes(envelope) > ObjectStore.MAX_SCANNED_BYTES;
+  }
+
+  /** Returns null for an object that did not exist yet. */
+  private @Nullable Entry checkVersion(Version version) {
+    long oid = version.oid();
+    byte[] envelope = version.envelope();
+    long checksum = 0;
+    if (envelope != null) {
+      if (!Envelope.isIntact(envelope)) {
+        return new Entry(oid, 0, false);
+      }
+      // Servers may differ in whether they store a version compressed.
+      byte[] plain = Compression.expand(envelope);
+      storedBytes += envelope.length;
+      expandedBytes += plain.length;
+      checksum = Envelope.getChecksum(plain);
+      try {
+        Envelope.streamReferencedOids(plain)
+            .filter(this::isAbsent)
+            .findFirst()
+            .ifPresent(target -> danglingReferences.add(new DanglingReference(oid, target)));
+      } catch (IllegalArgumentException | BufferUnderflowException _) {
+        return new Entry(oid, 0, false);
+      }
+    }
+    return version.startTid() == 0
+        ? null
+        : new Entry(oid, (version.startTid() ^ (checksum << 31)) << 1 | 1, envelope != null);
+  }
+
+  private boolean isAbsent(long oid) {
     long currentTid = store.getCurrentTid(oid);
-    if (Math.abs(currentTid) <= snapshotTid) {
+    if (Math.abs(currentTid) <= request.snapshotTid()) {
       return currentTid <= 0;
     }
-    Version version = loadIfIntact(store, oid, snapshotTid);
+    // Only a patched or absent version has no parts, and both are small.
+    if (store.loadPart(oid, request.snapshotTid(), 0, 0) != null) {
+      return false;
+    }
+    Version version = loadIfIntact(oid);
     return version != null && version.envelope() == null;
   }
 
-  private static @Nullable Version loadIfIntact(StoreReader store, long oid, long snapshotTid) {
+  private @Nullable Version loadIfIntact(long oid) {
     try {
-      Version version = store.load(oid, snapshotTid);
-      byte[] envelope = version.envelope();
-      return envelope == null || (Envelope.isIntact(envelope) && Compression.isWellFormed(envelope))
-          ? version
-          : null;
+      return store.load(oid, request.snapshotTid());
     } catch (DamagedRecordException _) {
       return null;
     }
+  }
+
+  private Result createResult(long endOid) {
+    List<Entry> rangeEntries = new ArrayList<>();
+    long digest = 0;
+    long objectCount = 0;
+    boolean hasDamage = false;
+    for (Entry entry : entries) {
+      if (entry != null && entry.oid() < endOid) {
+        rangeEntries.add(entry);
+        digest =
+            HashCommon.murmurHash3(HashCommon.murmurHash3(digest + entry.oid()) + entry.digest());
+        objectCount += entry.exists() ? 1 : 0;
+        hasDamage |= entry.digest() == 0;
+      }
+    }
+    return new Result(
+        endOid,
+        digest,
+        objectCount,
+        storedBytes,
+        hasDamage || request.listsEntries() ? rangeEntries : List.of(),
+        danglingReferences.stream()
+            .filter(reference -> reference.oid() < endOid)
+            .sorted(Comparator.comparingLong(DanglingReference::oid))
+            .toList());
   }
 }

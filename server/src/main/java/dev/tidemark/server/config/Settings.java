@@ -59,7 +59,7 @@ public final class Settings {
       register(Setting.createSize("storage.min_free_space", CORE.minFreeBytes(), "0B", "1024TiB"));
 
   public static final Setting<Long> SCRUB_RATE =
-      register(Setting.createSize("storage.scrub_rate", 1L << 20, "0B", "1TiB"));
+      register(Setting.createSize("storage.scrub_rate", 8L << 20, "0B", "1TiB"));
   public static final Setting<Duration> SCRUB_INTERVAL =
       register(Setting.createDuration("storage.scrub_interval", Duration.ofDays(7), "1s", "3650d"));
   public static final Setting<Duration> HISTORY_RETENTION =

@@ -4,6 +4,7 @@ import dev.tidemark.base.Units;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.OidBatch;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -14,8 +15,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the current version of every object from the device, past the page cache, so that damage to
- * objects that nobody loads is repaired while a peer still has them. It has one read in flight on
- * its own thread, and shares no lock with loads or commits except during a repair. Thread-safe.
+ * objects that nobody loads is repaired while a peer still has them. It runs the scan of {@code
+ * tidemark verify} with one read in flight on its own thread, and shares no lock with loads or
+ * commits except during a repair. Thread-safe.
  */
 public final class Scrubber implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
@@ -23,10 +25,9 @@ public final class Scrubber implements AutoCloseable {
   /** A start has better uses for the disk, but frequent restarts must not prevent every pass. */
   private static final Duration MAX_START_DELAY = Duration.ofMinutes(10);
 
-  private static final int MIN_READ_BYTES = 4 << 10;
   private static final int INDEX_ENTRY_BYTES = 16;
-  private static final int BURST_BYTES = 64 << 10;
-  private static final int OIDS_PER_LIST = 4096;
+  private static final int SINGLE_READ_BYTES = 4 << 10;
+  private static final int BATCH_BYTES = 512 << 10;
 
   private final RepairingStore store;
   private final ServerCore core;
@@ -40,7 +41,7 @@ public final class Scrubber implements AutoCloseable {
   private long objectCount;
   private long totalBytes;
 
-  /** Pauses for {@code interval} between passes. A {@code bytesPerSecond} of 0 turns it off. */
+  /** Starts a pass every {@code interval}. A {@code bytesPerSecond} of 0 turns it off. */
   public Scrubber(RepairingStore store, ServerCore core, Duration interval, long bytesPerSecond) {
     this.store = store;
     this.core = core;
@@ -56,59 +57,68 @@ public final class Scrubber implements AutoCloseable {
 
   private void runPasses() {
     long delayNanos = Math.min(interval.toNanos(), MAX_START_DELAY.toNanos());
-    while (pauseUnlessClosed(delayNanos) && runPass()) {
-      delayNanos = interval.toNanos();
+    while (pauseUnlessClosed(delayNanos)) {
+      long startNanos = System.nanoTime();
+      runPass();
+      delayNanos = interval.toNanos() - (System.nanoTime() - startNanos);
     }
   }
 
-  /** Returns false if it was closed. The random start makes up for passes that a restart ends. */
-  private boolean runPass() {
-    long startOid = ThreadLocalRandom.current().nextLong(core.getState().getNextOid());
+  /** The random start makes up for passes that a restart ends. */
+  private void runPass() {
+    // Objects that are created meanwhile must not keep the pass from ending.
+    long nextOid = core.getState().getNextOid();
+    long startOid = ThreadLocalRandom.current().nextLong(nextOid);
     store.requestMetadataScrub();
     objectCount = 0;
     totalBytes = 0;
-    if (!scrubRange(startOid, Limits.MAX_OID + 1) || !scrubRange(0, startOid)) {
-      return false;
+    if (scrubRange(startOid, nextOid)
+        && scrubRange(Math.max(nextOid, Limits.END_CLIENT_OID), Limits.MAX_OID + 1)
+        && scrubRange(0, startOid)) {
+      LOGGER.info("Scrubbed {} OIDs ({})", objectCount, Units.formatBytes(totalBytes));
     }
-    LOGGER.info("Scrubbed {} OIDs ({})", objectCount, Units.formatBytes(totalBytes));
-    return true;
   }
 
+  /** Returns false if it was closed. */
   private boolean scrubRange(long firstOid, long endOid) {
-    long burstBytes = 0;
-    // Objects that are created meanwhile must not keep the pass from ending.
-    long passTid = core.getState().getLastTid();
-    long[] oids = store.listOids(firstOid, endOid, OIDS_PER_LIST);
-    while (oids.length > 0) {
-      for (long oid : oids) {
-        long readBytes =
-            Math.abs(store.getCurrentTid(oid)) <= passTid ? scrubObject(oid) : INDEX_ENTRY_BYTES;
-        objectCount++;
-        totalBytes += readBytes;
-        burstBytes += readBytes;
-        if (burstBytes >= BURST_BYTES) {
-          if (!pauseUnlessClosed(TimeUnit.SECONDS.toNanos(burstBytes) / bytesPerSecond)) {
-            return false;
-          }
-          burstBytes = 0;
+    for (long oid = firstOid; oid < endOid; ) {
+      OidBatch batch = OidBatch.selectBatch(store, oid, endOid, BATCH_BYTES);
+      long readBytes = batch.sizeBytes() + (long) INDEX_ENTRY_BYTES * batch.oids().length;
+      for (long remainingOid : scanBatch(batch.oids())) {
+        if (closed.getCount() == 0) {
+          return false;
         }
+        readBytes += scrubObject(remainingOid);
       }
-      oids = store.listOids(oids[oids.length - 1] + 1, endOid, OIDS_PER_LIST);
+      objectCount += batch.oids().length;
+      totalBytes += readBytes;
+      if (!pauseUnlessClosed(TimeUnit.SECONDS.toNanos(readBytes) / bytesPerSecond)) {
+        return false;
+      }
+      oid = batch.endOid();
     }
     return true;
   }
 
-  /** Returns the bytes that count toward the rate. */
+  /** Returns the OIDs that need a check of their own, which also reports any I/O error. */
+  private long[] scanBatch(long[] oids) {
+    try {
+      return store.scanDevice(oids, _ -> {});
+    } catch (UncheckedIOException _) {
+      return oids;
+    }
+  }
+
+  /** Returns the additional bytes that count toward the rate. */
   private long scrubObject(long oid) {
     try {
       store.scrubRecord(oid, core.getState().getLastTid());
-      long recordBytes = store.estimateLoadBytes(oid, Long.MAX_VALUE);
       // A compacted delete has no record.
-      return recordBytes == 0 ? INDEX_ENTRY_BYTES : Math.max(MIN_READ_BYTES, recordBytes);
+      return store.estimateLoadBytes(oid, Long.MAX_VALUE) == 0 ? 0 : SINGLE_READ_BYTES;
     } catch (DamagedRecordException | UncheckedIOException failure) {
       LOGGER.error("Object {} cannot be read or repaired: {}", oid, failure.getMessage());
       core.getCounters().damagedRecords.increment();
-      return BURST_BYTES;
+      return SINGLE_READ_BYTES;
     }
   }
 

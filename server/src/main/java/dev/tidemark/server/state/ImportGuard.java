@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
@@ -7,6 +8,8 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.StoreReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,11 @@ public final class ImportGuard {
           ErrorCode.INVALID_REQUEST,
           "OID %s was never allocated; it is reserved for 'tidemark import'"
               .formatted(ImportMarker.OID));
+
+  private static final Refused NODES_NOT_ADMITTED =
+      new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "Only an import that began in a database without any object may create the nodes of maps");
 
   private ImportGuard() {}
 
@@ -55,9 +63,35 @@ public final class ImportGuard {
         && !ImportMarker.isImportLabel(vote.label())) {
       return RESERVED;
     }
-    boolean namesMarker =
-        writesMarker || Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0;
-    return namesMarker ? null : findSnapshotRefusal(vote.snapshotTid(), store, state);
+    boolean checksMarker = Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0;
+    if (checksMarker
+        && !admitsNodes(store, state)
+        && vote.writes().stream().anyMatch(ImportGuard::isNode)) {
+      return NODES_NOT_ADMITTED;
+    }
+    if (writesMarker
+        && getKind(vote.writes().getLast()) == ImportMarker.NODE_ADMITTING_KIND
+        && isMarker(ImportMarker.OID, state)
+        && store.listOids(0, Limits.END_CLIENT_OID, 1).length > 0) {
+      return NODES_NOT_ADMITTED;
+    }
+    return writesMarker || checksMarker
+        ? null
+        : findSnapshotRefusal(vote.snapshotTid(), store, state);
+  }
+
+  private static boolean admitsNodes(StoreReader store, ReplicatedState state) {
+    return isMarker(ImportMarker.OID, state)
+        && store.getCurrentKind(ImportMarker.OID) == ImportMarker.NODE_ADMITTING_KIND;
+  }
+
+  private static boolean isNode(Write write) {
+    return !write.isMapWrite() && !getKind(write).isObject();
+  }
+
+  private static ObjectKind getKind(Write write) {
+    byte[] envelope = write.envelope();
+    return envelope == null ? ObjectKind.PLAIN : Envelope.getKind(envelope);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.StoreMaintenance;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.Arena;
@@ -12,8 +13,9 @@ import java.util.function.Consumer;
 
 /**
  * Reads the current records of many objects in the order of their addresses. Neighbours share one
- * read, and the kernel fetches the next reads in parallel. It takes no lock: a record counts if it
- * has the expected OID, TID and checksums, and is otherwise left to an ordinary load.
+ * read. It reads through the page cache, where the kernel fetches the next reads in parallel, or
+ * from the device. It takes no lock: a record counts if it has the expected OID, TID and checksums,
+ * and is otherwise left to an ordinary load.
  */
 final class BulkReader {
   private static final int MAX_SPAN_BYTES = 512 << 10;
@@ -27,11 +29,13 @@ final class BulkReader {
   private record Span(Segment segment, long offset, long sizeBytes, int firstIndex, int endIndex) {}
 
   private final StoreState store;
+  private final boolean fromDevice;
   private final LongArrayList skippedOids = new LongArrayList();
   private final long[] oids;
   private final long[] addresses;
 
-  private BulkReader(StoreState store, long[] requestedOids) {
+  private BulkReader(StoreState store, long[] requestedOids, boolean fromDevice) {
+    this.fromDevice = fromDevice;
     this.store = store;
     oids = requestedOids.clone();
     addresses = new long[oids.length];
@@ -44,7 +48,19 @@ final class BulkReader {
   /** Implements {@link dev.tidemark.storage.StoreReader#visitCurrentVersions}. */
   static long[] visitVersions(StoreState store, long[] oids, Consumer<Version> visitor) {
     // For one object, an ordinary load does less work.
-    return oids.length == 1 ? oids : new BulkReader(store, oids).readSpans(visitor);
+    return oids.length == 1 ? oids : new BulkReader(store, oids, false).readSpans(visitor);
+  }
+
+  /** Implements {@link StoreMaintenance#scanDevice}. */
+  static long[] scanDevice(StoreState store, long[] oids, Consumer<Version> visitor) {
+    BulkReader reader = new BulkReader(store, oids, true);
+    try (DeviceReader device = new DeviceReader(store.disk)) {
+      for (Span span : reader.planSpans()) {
+        reader.visitSpan(
+            span, device.readBytes(span.segment, span.offset, span.sizeBytes), visitor);
+      }
+    }
+    return reader.skippedOids.toLongArray();
   }
 
   private long[] readSpans(Consumer<Version> visitor) {
@@ -76,9 +92,7 @@ final class BulkReader {
     for (int index = 0; index < oids.length; ) {
       long address = addresses[index];
       Segment segment = store.segments.findSegment(address);
-      if (segment == null
-          || RecordAddress.isPatch(address)
-          || RecordAddress.getRoundedBytes(address) > MAX_SPAN_BYTES) {
+      if (segment == null || !isReadable(segment, address)) {
         skippedOids.add(oids[index++]);
         continue;
       }
@@ -87,6 +101,7 @@ final class BulkReader {
       long endOffset = getEndOffset(address);
       while (++index < oids.length
           && RecordAddress.getSegmentId(addresses[index]) == segment.id
+          && isReadable(segment, addresses[index])
           && RecordAddress.getOffset(addresses[index]) <= endOffset + MAX_GAP_BYTES
           && getEndOffset(addresses[index]) <= offset + MAX_SPAN_BYTES) {
         endOffset = Math.max(endOffset, getEndOffset(addresses[index]));
@@ -94,6 +109,15 @@ final class BulkReader {
       spans.add(new Span(segment, offset, endOffset - offset, firstIndex, index));
     }
     return spans;
+  }
+
+  private boolean isReadable(Segment segment, long address) {
+    long sizeBytes = RecordAddress.getRoundedBytes(address);
+    return !RecordAddress.isPatch(address)
+        && (fromDevice
+            ? sizeBytes <= StoreMaintenance.MAX_SCANNED_BYTES
+                && segment.isSynced(RecordAddress.getOffset(address))
+            : sizeBytes <= MAX_SPAN_BYTES);
   }
 
   private static long getEndOffset(long address) {
@@ -114,11 +138,12 @@ final class BulkReader {
       long offset = RecordAddress.getOffset(addresses[index]) - span.offset;
       RecordHeader header =
           offset < bytes.byteSize() ? RecordHeader.parseHeader(bytes, offset) : null;
-      byte[] envelope =
-          header != null && header.oid() == oid && header.tid() == store.index.getTid(oid)
-              ? header.readPayload(bytes, offset)
-              : null;
-      if (header == null || envelope == null) {
+      boolean isCurrent =
+          header != null
+              && header.oid() == oid
+              && header.tid() == Math.abs(store.index.getTid(oid));
+      byte[] envelope = header != null && isCurrent ? header.readPayload(bytes, offset) : null;
+      if (header == null || (envelope == null && !(fromDevice && isCurrent && header.isDelete()))) {
         skippedOids.add(oid);
       } else {
         visitor.accept(new Version(oid, header.tid(), Version.OPEN, envelope));

@@ -10,7 +10,11 @@ import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -237,6 +241,19 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
                 oid -> {
                   var _ = findIntactVersion(this, oid, store.getLastTid());
                 }));
+  }
+
+  /** Also scans the mirror, and returns the OIDs that are left in either store. */
+  @Override
+  public long[] scanDevice(long[] oids, Consumer<Version> visitor) {
+    LongSet remainingOids = new LongOpenHashSet(store.scanDevice(oids, visitor));
+    updateMirror(
+        mirror -> {
+          long[] nodeOids =
+              Arrays.stream(oids).filter(oid -> mirror.getCurrentTid(oid) != 0).toArray();
+          remainingOids.addAll(LongArrayList.wrap(mirror.scanDevice(nodeOids, _ -> {})));
+        });
+    return remainingOids.toLongArray();
   }
 
   /** Also replaces the mirror's record of {@code oid} if that is damaged on the device. */

@@ -353,6 +353,11 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] scanDevice(long[] oids, Consumer<Version> visitor) {
+    return BulkReader.scanDevice(store, oids, visitor);
+  }
+
+  @Override
   public boolean verifyOnDevice(long oid) {
     return reader.verifyOnDevice(oid);
   }

@@ -1,7 +1,5 @@
 package dev.tidemark.storage.segment;
 
-import dev.tidemark.base.io.Disk.OpenFlag;
-import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
@@ -9,13 +7,9 @@ import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.VersionPart;
 import dev.tidemark.tree.NodeLimits;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -249,35 +243,35 @@ final class VersionReader {
       return true;
     }
     long tid = Math.abs(store.index.getTid(oid));
-    MemorySegment bytes = readFromDevice(address);
-    RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
-    return (header != null
-            && header.tid() == tid
-            && decodeVersion(address, header, bytes, Version.OPEN, this::readFromDevice) != null)
-        || store.index.getAddress(oid) != address;
+    try (DeviceReader device = new DeviceReader(store.disk)) {
+      MemorySegment bytes =
+          device.readBytes(segment, RecordAddress.getOffset(address), RecordHeader.MAX_BYTES);
+      RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
+      return (header != null
+              && header.tid() == tid
+              && hasIntactPayload(device, segment, address, header))
+          || store.index.getAddress(oid) != address;
+    }
   }
 
-  /** Returns as much of a synced record as the device has. */
-  private MemorySegment readFromDevice(long address) {
+  private boolean hasIntactPayload(
+      DeviceReader device, Segment segment, long address, RecordHeader header) {
+    if (!RecordAddress.isPatch(address)) {
+      long offset = RecordAddress.getOffset(address) + header.getHeaderBytes();
+      return header.isDelete()
+          || device.hasChecksum(segment, offset, header.length(), header.payloadChecksum());
+    }
+    LongFunction<MemorySegment> records = other -> readFromDevice(device, other);
+    return decodeEnvelope(address, header, records.apply(address), records) != null;
+  }
+
+  /** Returns as much of a synced record as the device has, until its next read. */
+  private MemorySegment readFromDevice(DeviceReader device, long address) {
     Segment segment = store.segments.findSegment(address);
-    if (segment == null) {
-      return MemorySegment.NULL;
-    }
-    ByteBuffer buffer = ByteBuffer.allocate((int) RecordAddress.getRoundedBytes(address));
-    DiskFile file;
-    try {
-      file = store.disk.openFile(segment.getPath(), OpenFlag.DIRECT);
-    } catch (NoSuchFileException _) {
-      return MemorySegment.NULL;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    try (file) {
-      file.readFully(buffer, RecordAddress.getOffset(address));
-    } catch (IOException _) {
-      // An unreadable sector leaves the record short.
-    }
-    return MemorySegment.ofBuffer(buffer.flip());
+    return segment == null
+        ? MemorySegment.NULL
+        : device.readBytes(
+            segment, RecordAddress.getOffset(address), RecordAddress.getRoundedBytes(address));
   }
 
   /** Returns the address of the version that {@code snapshotTid} wrote, or else NONE. */

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileWatch;
+import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
@@ -192,6 +194,29 @@ final class SegmentObjectStoreTest extends ObjectStoreContract {
       assertThat(openAfterCrash(directory).getLastTid()).isEqualTo(syncedTid);
       model.verifyStore(store, syncedTid);
     }
+  }
+
+  @Test
+  void deviceScanVisitsSyncedIntactRecordsAndReturnsTheOthers() throws IOException {
+    byte[] large = Envelope.encode(new byte[ObjectStore.MAX_SCANNED_BYTES], new long[0]);
+    store.apply(1, createWrites(1, 1));
+    store.apply(2, createWrites(2, 2));
+    store.apply(3, List.of(new Mutation.Delete(2), new Mutation.Put(3, large)));
+    store.sync();
+    store.apply(4, createWrites(4, 4));
+    List<Long> visitedTids = new ArrayList<>();
+    long[] oids = {1, 2, 3, 4};
+
+    assertThat(store.scanDevice(oids, version -> visitedTids.add(version.startTid())))
+        .containsExactlyInAnyOrder(3, 4);
+    assertThat(visitedTids).containsExactly(1L, 3L);
+    assertThat(store.verifyOnDevice(3)).isTrue();
+
+    Path segment = listFiles(Segment.SUFFIX).getFirst();
+    TestFiles.flipByte(segment, RecordHeader.MIN_BYTES);
+    TestFiles.flipByte(segment, large.length);
+    assertThat(store.scanDevice(oids, _ -> {})).containsExactlyInAnyOrder(1, 3, 4);
+    assertThat(store.verifyOnDevice(3)).isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.PrimaryRequest;
@@ -121,7 +122,9 @@ public final class RequestChecks {
       if (envelope == null) {
         continue;
       }
-      if (!write.isMapWrite() && !Envelope.getKind(envelope).isObject()) {
+      if (!write.isMapWrite()
+          && !Envelope.getKind(envelope).isObject()
+          && !isImportedNode(vote, write, envelope)) {
         return "Object " + write.oid() + " is sent as a node, which only servers write";
       } else if (!write.isMapWrite()
           && Compression.getExpandedBytes(envelope) > Limits.MAX_ENVELOPE_BYTES) {
@@ -138,6 +141,13 @@ public final class RequestChecks {
       }
     }
     return null;
+  }
+
+  /** {@link dev.tidemark.server.state.ImportGuard} checks that the marker admits nodes. */
+  private static boolean isImportedNode(Vote vote, Write write, byte[] envelope) {
+    return Envelope.getKind(envelope).isStored()
+        && write.readTid() == Write.CREATE
+        && Arrays.binarySearch(vote.checkedOids(), ImportMarker.OID) >= 0;
   }
 
   private static @Nullable String findMapWriteError(

@@ -1,0 +1,27 @@
+package dev.tidemark.benchmark.operator;
+
+import dev.tidemark.base.io.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Exports the database. The size is that of the export. */
+final class ExportJob implements OperatorJob {
+  @Override
+  public long runJob(JobContext context) throws IOException, InterruptedException {
+    context.runCommand(
+        "export",
+        "--servers=" + context.cluster().getServers(),
+        "--output=" + getDirectory(context));
+    return measureExport(context);
+  }
+
+  static Path getDirectory(JobContext context) {
+    return context.directory().resolve("export");
+  }
+
+  static long measureExport(JobContext context) throws IOException {
+    return Disk.SYSTEM.listFiles(getDirectory(context)).stream()
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+}
