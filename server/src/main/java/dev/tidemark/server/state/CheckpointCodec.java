@@ -119,7 +119,7 @@ public final class CheckpointCodec {
           new OidHistory(getList(in, () -> new OidHistory.Sample(in.getLong(), in.getLong())));
     }
     state.heapBytesByMemberId = new TreeMap<>();
-    int trailerBytes = version > VERSION_WITHOUT_LEVEL ? 2 * Long.BYTES : 0;
+    int trailerBytes = version > VERSION_WITHOUT_LEVEL ? 2 * Long.BYTES : Long.BYTES;
     while (in.remaining() > trailerBytes) {
       state.heapBytesByMemberId.put(in.getInt(), in.getLong());
     }
