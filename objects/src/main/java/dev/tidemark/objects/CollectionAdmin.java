@@ -24,8 +24,9 @@ public final class CollectionAdmin {
   /**
    * One index.
    *
-   * @param state {@code COMPLETE}, {@code BUILDING}, {@code REBUILDING}, or {@code OUTDATED} if it
-   *     needs {@link IndexedCollection#rebuildIndexes}
+   * @param state {@code COMPLETE}, {@code BUILDING}, {@code REBUILDING}, {@code COUNTING} if only
+   *     its counts are being built, or {@code OUTDATED} if it needs {@link
+   *     IndexedCollection#rebuildIndexes}
    * @param definition empty if release 0.2 or 0.3 stored the index
    */
   public record IndexStatus(String name, String state, boolean cached, String definition) {}
@@ -65,15 +66,7 @@ public final class CollectionAdmin {
 
   public List<IndexStatus> listIndexes() {
     CollectionVersion collection = readCollection();
-    return collection.indexes.stream()
-        .map(
-            index ->
-                new IndexStatus(
-                    index.name(),
-                    collection.isOutdated(index) ? "OUTDATED" : index.state().name(),
-                    index.cached(),
-                    index.definition().map(String::valueOf).orElse("")))
-        .toList();
+    return collection.indexes.stream().map(index -> describeIndex(collection, index)).toList();
   }
 
   /**
@@ -122,7 +115,18 @@ public final class CollectionAdmin {
   void finishBuilds(Predicate<String> isSelected) {
     new IndexBuild(database, collectionOid, BatchWorkers.createForThisProcess())
         .finishBuilds(isSelected);
+    for (StoredIndex counts : readCollection().stored.counts()) {
+      if (counts.isBeingBuilt() && isSelected.test(counts.name())) {
+        new CountBuild(database, collectionOid, counts).finishBuild();
+      }
+    }
     removeDroppedMaps();
+  }
+
+  boolean dropCounts(String name) {
+    boolean exists = database.run(transaction -> openLifecycle(transaction).startCountsDrop(name));
+    removeDroppedMaps();
+    return exists;
   }
 
   IndexLifecycle openLifecycle(ObjectTransaction transaction) {
@@ -159,6 +163,16 @@ public final class CollectionAdmin {
     while (!isDone) {
       isDone = database.run(transaction -> batch.test(transaction));
     }
+  }
+
+  private static IndexStatus describeIndex(CollectionVersion collection, StoredIndex index) {
+    StoredIndex counts = collection.stored.findCounts(index.name());
+    boolean isCounting = counts != null && counts.isBeingBuilt() && !index.isBeingBuilt();
+    return new IndexStatus(
+        index.name(),
+        collection.isOutdated(index) ? "OUTDATED" : isCounting ? "COUNTING" : index.state().name(),
+        index.cached(),
+        index.definition().map(String::valueOf).orElse("") + (counts == null ? "" : " counted()"));
   }
 
   private static boolean isCollection(ObjectSnapshot snapshot, Ref<?> root) {

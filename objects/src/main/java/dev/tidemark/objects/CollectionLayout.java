@@ -11,7 +11,8 @@ import java.util.Map;
  *
  * @param oid its definitions, to which every member refers
  * @param memberMapOid the root of the map that lists its members
- * @param indexNamesByRootOid an index that is being dropped may share its name with another
+ * @param indexNamesByRootOid an index that is being dropped may share its name with another. It
+ *     also has the maps of counts
  */
 public record CollectionLayout(
     String name, long oid, long memberMapOid, Map<Long, String> indexNamesByRootOid) {
@@ -29,6 +30,11 @@ public record CollectionLayout(
           StoredCollection stored = CollectionVersion.getVersion(snapshot, oid).stored;
           Map<Long, String> indexNames = new LinkedHashMap<>();
           stored.indexes().forEach(index -> indexNames.put(index.root().oid(), index.name()));
+          stored
+              .counts()
+              .forEach(
+                  counts ->
+                      indexNames.put(counts.root().oid(), (counts.name() + " (counts)").strip()));
           layouts.add(new CollectionLayout(root.getKey(), oid, stored.members().oid(), indexNames));
         }
       }

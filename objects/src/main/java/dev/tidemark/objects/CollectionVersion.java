@@ -1,11 +1,15 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.query.CountMap;
+import dev.tidemark.objects.query.CountMap.KeyCount;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,6 +116,44 @@ final class CollectionVersion {
 
   boolean isComplete(@Nullable StoredIndex index) {
     return index != null && index.state() == State.COMPLETE && !isOutdated(index);
+  }
+
+  /** Returns the counts {@code name} if they are complete, and otherwise null. */
+  @Nullable StoredIndex findCompleteCounts(String name) {
+    StoredIndex counts = stored.findCounts(name);
+    return counts != null && counts.state() == State.COMPLETE && hasCompleteSource(counts)
+        ? counts
+        : null;
+  }
+
+  /** Returns whether the index, or the map of members, that {@code counts} counts is complete. */
+  boolean hasCompleteSource(StoredIndex counts) {
+    return counts.name().equals(StoredCollection.MEMBER_COUNT_NAME)
+        ? isProtected && stored.previousMembers().isEmpty()
+        : isComplete(stored.findIndex(counts.name()));
+  }
+
+  /** Reads all of {@code counts} and of its source, and returns what each wrong counter lacks. */
+  Iterator<KeyCount> computeCountCorrections(ObjectSnapshot snapshot, StoredIndex counts) {
+    StoredIndex index = stored.findIndex(counts.name());
+    MapHandle source = index == null ? stored.getMemberMap().getHandle() : index.getHandle();
+    return CountMap.computeCorrections(
+        snapshot.openMap(source),
+        index == null ? null : index.getDefinition().findCountedKeyTypes(),
+        snapshot.openMap(counts.getHandle()));
+  }
+
+  /** Returns the number of members, from their count if that is complete. */
+  long countMembers(ObjectSnapshot snapshot) {
+    if (!isProtected || !stored.previousMembers().isEmpty()) {
+      throw new IncompleteIndexException(
+          "The collection %s was written by release 0.2 or 0.3, or copied at the byte level, and its rebuild has not listed all members. Call rebuildIndexes"
+              .formatted(stored.name()));
+    }
+    StoredIndex count = findCompleteCounts(StoredCollection.MEMBER_COUNT_NAME);
+    return count != null
+        ? CountMap.readTotal(snapshot.openMap(count.getHandle()))
+        : CountMap.scanTotal(snapshot.openMap(stored.getMemberMap().getHandle()));
   }
 
   /** Throws unless this process can maintain every index. */

@@ -5,12 +5,14 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.query.CountMap;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one member's entries. All are checked before any is written, so that a refused
@@ -47,10 +49,22 @@ final class EntryChanges {
       addWrite(index, map -> previous.visitKeysNotIn(current, map::remove));
     }
     addWrite(index, map -> current.visitEntriesNotIn(previous, map::put));
+    StoredIndex counts = findCounts(index);
+    if (counts != null) {
+      CountMap.Changes changes = addCountChanges(index, counts);
+      previous.visitKeysNotIn(current, key -> changes.addEntry(key, -1));
+      current.visitKeysNotIn(previous, key -> changes.addEntry(key, 1));
+    }
   }
 
+  /** Adds the removal of the stored entries {@code keys}. */
   void addRemovals(StoredIndex index, List<byte[]> keys) {
     addWrite(index, map -> keys.forEach(map::remove));
+    StoredIndex counts = findCounts(index);
+    if (counts != null) {
+      CountMap.Changes changes = addCountChanges(index, counts);
+      keys.forEach(key -> changes.addEntry(key, -1));
+    }
   }
 
   void writeEntries() {
@@ -63,7 +77,7 @@ final class EntryChanges {
     List<byte[]> keys = new ArrayList<>(1);
     previous.visitKeysNotIn(current, keys::add);
     if (keys.isEmpty() || !index.isBeingBuilt() || findOwnerOid(index, keys.getFirst()) == oid) {
-      addRemovals(index, keys);
+      addWrite(index, map -> keys.forEach(map::remove));
       return false;
     }
     // The other member may release the key, and the build then give it to this one.
@@ -131,6 +145,17 @@ final class EntryChanges {
   private long findOwnerOid(StoredIndex index, byte[] key) {
     TreeEntry existing = transaction.openMap(index.getHandle()).findEntry(key);
     return existing == null ? oid : MemberEntries.readMemberOid(index.getDefinition(), existing);
+  }
+
+  /** Only in a complete index does each change add or remove an entry. */
+  private @Nullable StoredIndex findCounts(StoredIndex index) {
+    return index.state() == State.COMPLETE ? collection.stored.findCounts(index.name()) : null;
+  }
+
+  private CountMap.Changes addCountChanges(StoredIndex index, StoredIndex counts) {
+    CountMap.Changes changes = new CountMap.Changes(index.getDefinition().findCountedKeyTypes());
+    writes.add(() -> counts.addAmounts(transaction, changes.listAmounts()));
+    return changes;
   }
 
   private void addWrite(StoredIndex index, Consumer<MapWriter> write) {

@@ -40,8 +40,11 @@ public final class Index<T, K, V> {
   final String name;
   final IndexDefinition definition;
   final KeyCodec keyCodec;
+  final @Nullable KeyCodec orderCodec;
   final @Nullable KeyCodec includedCodec;
   final boolean isCached;
+  final boolean isCounted;
+  final String keyTypes;
   final boolean hasWordKeys;
   final JoinFields joinFields;
   private final Class<T> memberType;
@@ -51,8 +54,10 @@ public final class Index<T, K, V> {
       Class<T> memberType,
       IndexDefinition definition,
       KeyCodec keyCodec,
+      @Nullable KeyCodec orderCodec,
       @Nullable KeyCodec includedCodec,
-      boolean isCached) {
+      boolean isCached,
+      boolean isCounted) {
     if (name.isBlank()) {
       throw new IllegalArgumentException("The name of an index must not be blank");
     }
@@ -61,7 +66,10 @@ public final class Index<T, K, V> {
     this.definition = definition;
     this.keyCodec = keyCodec;
     this.includedCodec = includedCodec;
+    this.orderCodec = orderCodec;
     this.isCached = isCached;
+    this.isCounted = isCounted;
+    keyTypes = definition.key().getKeyLayout().elementTypes;
     hasWordKeys = definition.hasWordKeys();
     joinFields = new JoinFields(definition);
   }
@@ -106,11 +114,13 @@ public final class Index<T, K, V> {
           "The index %s is unique or already ordered. To sort by several values, use a record of them"
               .formatted(name));
     }
-    Projection order = translateFunction(name, memberType, KeyCodec.create(type), false, function);
+    KeyCodec codec = KeyCodec.create(type);
+    Projection order = translateFunction(name, memberType, codec, false, function);
     IndexDefinition ordered =
         new IndexDefinition(
             definition.kind(), definition.key(), Optional.of(order), definition.included());
-    return new Index<>(name, memberType, ordered, keyCodec, includedCodec, isCached);
+    return new Index<>(
+        name, memberType, ordered, keyCodec, codec, includedCodec, isCached, isCounted);
   }
 
   /**
@@ -129,7 +139,8 @@ public final class Index<T, K, V> {
     IndexDefinition extended =
         new IndexDefinition(
             definition.kind(), definition.key(), definition.order(), Optional.of(included));
-    return new Index<>(name, memberType, extended, keyCodec, codec, isCached);
+    return new Index<>(
+        name, memberType, extended, keyCodec, orderCodec, codec, isCached, isCounted);
   }
 
   /**
@@ -138,7 +149,18 @@ public final class Index<T, K, V> {
    * built.
    */
   public Index<T, K, V> cached(boolean enabled) {
-    return new Index<>(name, memberType, definition, keyCodec, includedCodec, enabled);
+    return new Index<>(
+        name, memberType, definition, keyCodec, orderCodec, includedCodec, enabled, isCounted);
+  }
+
+  /**
+   * Has every write maintain the number of entries, in all and for each key, so that {@link
+   * IndexQuery#countEntries} and {@link IndexQuery#countByKey} read no entry. Writers do not
+   * conflict on a count. {@link IndexedCollection#buildIndex} adds counts to an existing index.
+   */
+  public Index<T, K, V> counted() {
+    return new Index<>(
+        name, memberType, definition, keyCodec, orderCodec, includedCodec, isCached, true);
   }
 
   public String getName() {
@@ -148,6 +170,14 @@ public final class Index<T, K, V> {
   @Override
   public String toString() {
     return name + " " + definition;
+  }
+
+  KeyCodec getOrderCodec() {
+    if (orderCodec == null) {
+      throw new IllegalStateException(
+          "The index %s has no sort value. Declare one with orderedBy".formatted(name));
+    }
+    return orderCodec;
   }
 
   Projection translateValue(KeyCodec codec, KeyFunction<?, ?> function) {
@@ -164,7 +194,7 @@ public final class Index<T, K, V> {
     boolean isMultiValued = kind == Kind.MULTI_VALUED;
     Projection key = translateFunction(name, memberType, codec, isMultiValued, keyFunction);
     IndexDefinition definition = new IndexDefinition(kind, key, Optional.empty(), Optional.empty());
-    return new Index<>(name, memberType, definition, codec, null, !isMultiValued);
+    return new Index<>(name, memberType, definition, codec, null, null, !isMultiValued, false);
   }
 
   private static Projection translateFunction(

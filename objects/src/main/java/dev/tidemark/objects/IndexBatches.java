@@ -317,7 +317,7 @@ final class IndexBatches {
     return snapshot.get(index.descriptor().orElseThrow()).nextOid();
   }
 
-  private static void storeProgress(
+  static void storeProgress(
       ObjectTransaction transaction, Ref<MapDescriptor> descriptor, long nextOid) {
     transaction.storeAt(
         descriptor.oid(),

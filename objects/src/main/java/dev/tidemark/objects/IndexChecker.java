@@ -4,6 +4,8 @@ import dev.tidemark.client.MapReader;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.query.CountMap;
+import dev.tidemark.objects.query.CountMap.KeyCount;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +68,33 @@ final class IndexChecker {
     if (!hasOwnWrites() && listMembers(0).length == BATCH_MEMBERS) {
       workers = BatchWorkers.createForThisProcess();
     }
+    for (StoredIndex counts : collection.stored.counts()) {
+      if (collection.findCompleteCounts(counts.name()) != null) {
+        runRead(reader -> checkCounts(reader, counts));
+      }
+    }
     return compareSums();
+  }
+
+  private void checkCounts(ObjectSnapshot reader, StoredIndex counts) {
+    StoredIndex index = collection.stored.findIndex(counts.name());
+    Iterator<KeyCount> corrections = collection.computeCountCorrections(reader, counts);
+    // A wrong count often follows from a wrong entry, whose violation must fit too.
+    for (int count = 0; count < MAX_VIOLATIONS / 10 && corrections.hasNext(); count++) {
+      KeyCount correction = corrections.next();
+      byte[] key = CountMap.toIndexKey(correction.key());
+      addViolation(
+          "%s: the count of %s differs from its entries by %s"
+              .formatted(
+                  index == null ? collection.stored.name() : index.name(),
+                  index == null
+                      ? "the members"
+                      : key == null
+                          ? "the index"
+                          : "the key "
+                              + index.getDefinition().key().getKeyLayout().formatValue(key),
+                  -correction.count()));
+    }
   }
 
   /** The other threads' snapshots would lack them. */

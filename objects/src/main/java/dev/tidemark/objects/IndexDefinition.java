@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that decides the entries of an index. The collection stores it, and every writer and
@@ -43,6 +44,11 @@ record IndexDefinition(
         .filter(node -> node.operator() == KeyOperator.FIELD)
         .flatMap(field -> field.arguments().stream())
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the elements of a key if counts have a counter for each key, and otherwise null. */
+  @Nullable String findCountedKeyTypes() {
+    return kind == Kind.UNIQUE ? null : key.getKeyLayout().elementTypes;
   }
 
   /** Returns whether a key may be a word's, which keeps only the start of a long word. */

@@ -37,6 +37,10 @@ final class IndexLifecycle {
           stored.addIndex(
               createIndex(
                   transaction, index.name, index.definition, index.isCached, State.COMPLETE));
+      if (index.isCounted) {
+        stored =
+            stored.putCounts(createCounts(transaction, index.name, index.isCached, State.COMPLETE));
+      }
     }
     transaction.createAt(
         definitions.oid(), stored, ObjectWriter.createProtected(ObjectKind.PROTECTED));
@@ -47,16 +51,35 @@ final class IndexLifecycle {
   /** Stores {@code declared} unless the collection has it. From then on, writers maintain it. */
   void startBuild(Index<?, ?, ?> declared) {
     collection.checkWritable();
+    StoredCollection stored = collection.stored;
     if (collection.findDeclaredIndex(declared) == null) {
-      storeDefinitions(
-          collection.stored.addIndex(
+      stored =
+          stored.addIndex(
               createIndex(
                   transaction,
                   declared.name,
                   declared.definition,
                   declared.isCached,
-                  State.BUILDING)));
+                  State.BUILDING));
     }
+    storeIfChanged(
+        declared.isCounted ? addCounts(stored, declared.name, declared.isCached) : stored);
+  }
+
+  /** From then on, writers maintain a count of the members. */
+  void startMemberCount() {
+    collection.checkWritable();
+    storeIfChanged(addCounts(collection.stored, StoredCollection.MEMBER_COUNT_NAME, true));
+  }
+
+  /** Ends all use of the counts {@code name}. Returns false if there are none. */
+  boolean startCountsDrop(String name) {
+    storeIfChanged(collection.stored.dropCounts(name));
+    return collection.stored.findCounts(name) != null;
+  }
+
+  void finishCounts(StoredIndex counts) {
+    storeDefinitions(collection.stored.putCounts(counts.withState(State.COMPLETE)));
   }
 
   /**
@@ -89,6 +112,7 @@ final class IndexLifecycle {
                         definition.withCurrentTokenizer(),
                         index.cached(),
                         state));
+        stored = replaceCounts(stored, index.name());
       }
     }
     if (!stored.equals(collection.stored)) {
@@ -101,7 +125,11 @@ final class IndexLifecycle {
     StoredIndex index = collection.stored.findIndex(name);
     if (index != null) {
       storeDefinitions(
-          collection.stored.changeState(index, State.DROPPING).dropReplacedIndexes(name));
+          collection
+              .stored
+              .changeState(index, State.DROPPING)
+              .dropReplacedIndexes(name)
+              .dropCounts(name));
     }
     return collection.stored.indexes().stream().anyMatch(each -> each.name().equals(name));
   }
@@ -157,7 +185,27 @@ final class IndexLifecycle {
     List<Ref<?>> roots = new ArrayList<>(previous.previousMembers());
     roots.add(previous.members());
     transaction.registerCollection(new Ref<>(collection.oid));
-    return stored.withPreviousMembers(roots);
+    return replaceCounts(
+        stored.withPreviousMembers(roots).withCounts(previous.counts()),
+        StoredCollection.MEMBER_COUNT_NAME);
+  }
+
+  private StoredCollection addCounts(StoredCollection stored, String name, boolean isCached) {
+    return stored.findCounts(name) != null
+        ? stored
+        : stored.putCounts(createCounts(transaction, name, isCached, State.BUILDING));
+  }
+
+  /** Starts the counts {@code name} again, if there are any. */
+  private StoredCollection replaceCounts(StoredCollection stored, String name) {
+    StoredIndex counts = stored.findCounts(name);
+    return counts == null ? stored : addCounts(stored.dropCounts(name), name, counts.cached());
+  }
+
+  private void storeIfChanged(StoredCollection stored) {
+    if (!stored.equals(collection.stored)) {
+      storeDefinitions(stored);
+    }
   }
 
   private IndexDefinition getDeclaredDefinition(
@@ -189,7 +237,20 @@ final class IndexLifecycle {
       ObjectTransaction transaction, String name, Set<String> memberTypes) {
     Ref<MapDescriptor> descriptor = createMap(transaction, true);
     return new StoredCollection(
-        name, getRoot(descriptor), List.of(), Optional.of(descriptor), memberTypes, List.of());
+        name,
+        getRoot(descriptor),
+        List.of(),
+        Optional.of(descriptor),
+        memberTypes,
+        List.of(),
+        List.of());
+  }
+
+  private static StoredIndex createCounts(
+      ObjectTransaction transaction, String name, boolean isCached, State state) {
+    Ref<MapDescriptor> descriptor = createMap(transaction, isCached);
+    return new StoredIndex(
+        name, getRoot(descriptor), isCached, state, Optional.of(descriptor), Optional.empty());
   }
 
   private static StoredIndex createIndex(

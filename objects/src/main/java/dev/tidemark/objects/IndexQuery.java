@@ -1,17 +1,22 @@
 package dev.tidemark.objects;
 
+import static dev.tidemark.objects.query.KeyCondition.createPrefixEnd;
+
 import dev.tidemark.client.FetchHint;
-import dev.tidemark.client.MapHandle;
-import dev.tidemark.client.MapReader;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.objects.codec.Encoded;
+import dev.tidemark.objects.query.EntrySelection;
+import dev.tidemark.objects.query.KeyCondition;
+import dev.tidemark.objects.query.PageToken;
+import dev.tidemark.objects.query.SelectionCounter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -19,19 +24,28 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable selection of an index's entries in one snapshot, with the transaction's own writes.
  * The order of the calls does not matter: all conditions apply, and then the order and the limit.
- * Entries sort by key, then by sort value, then by OID.
  *
- * <p>A range of a multi-valued index has a member once for each of its keys in that range. There,
- * two conditions could also be meant for two keys of a member, so only bounds may narrow a prefix
- * or other bounds. Any other combination throws an {@link IllegalStateException}.
+ * <p>Entries sort by key, then by sort value, then by OID, and a range of a multi-valued index has
+ * a member once for each of its keys. Some calls select the <i>sort order</i> instead, which has
+ * each member once, by sort value and then by OID.
+ *
+ * <p>In a multi-valued index, two conditions could also be meant for two keys of a member, so only
+ * bounds may narrow a prefix or other bounds. Any other combination throws an {@link
+ * IllegalStateException}; use {@link #withAllKeys} or {@link #intersect}.
  */
 public final class IndexQuery<T, K, V> {
 
@@ -40,12 +54,6 @@ public final class IndexQuery<T, K, V> {
 
   /** The members of a longer list are loaded in one stream afterwards, not a reply at a time. */
   private static final int MAX_FETCHED_MEMBERS = 256;
-
-  /** What may follow a key: no component or character starts with 0xff. */
-  private static final KeyInterval ALL_SUFFIXES =
-      new KeyInterval(Encoded.NO_DATA, createPrefixEnd(Encoded.NO_DATA));
-
-  private record KeyPair(byte[] first, byte[] second) {}
 
   /** The kinds of condition on the key, from the least to the most selective. */
   private enum Condition {
@@ -62,15 +70,13 @@ public final class IndexQuery<T, K, V> {
   private final StoredIndex stored;
 
   // Assigned only on a new copy.
-  private KeyInterval interval = KeyInterval.ALL;
+  private EntrySelection selection;
   private Condition condition = Condition.NONE;
-  private @Nullable KeyPair intersection;
 
-  /** The entries after those passed to {@link #after}, in each order. */
-  private KeyInterval ascendingRemainder = KeyInterval.ALL;
+  /** The keys of the entries that were passed to {@link #after}. */
+  private List<byte[]> lastKeys = List.of();
 
-  private KeyInterval descendingRemainder = KeyInterval.ALL;
-  private @Nullable IndexEntry<T, K> lastEntry;
+  private List<PageToken> tokens = List.of();
   private boolean descending;
   private int limit = Integer.MAX_VALUE;
 
@@ -85,51 +91,148 @@ public final class IndexQuery<T, K, V> {
       CollectionVersion collection,
       Index<T, K, V> index,
       StoredIndex stored) {
+    this(
+        snapshot,
+        owner,
+        collection,
+        index,
+        stored,
+        new EntrySelection(new KeyCondition(index.name, stored.getHandle(), index.keyTypes)));
+  }
+
+  private IndexQuery(
+      ObjectSnapshot snapshot,
+      IndexedCollection<T> owner,
+      CollectionVersion collection,
+      Index<T, K, V> index,
+      StoredIndex stored,
+      EntrySelection selection) {
     this.snapshot = snapshot;
     this.owner = owner;
     this.collection = collection;
     this.index = index;
     this.stored = stored;
+    this.selection = selection;
   }
 
   public IndexQuery<T, K, V> equalTo(K key) {
-    return narrowToPrefix(Condition.WHOLE_KEY, encodeKey(key));
+    return narrowKeys(Condition.WHOLE_KEY, selection.condition().narrowToKey(encodeKey(key)));
   }
 
-  /** Keeps the members that have both keys in a multi-valued index, as entries of the first. */
-  public IndexQuery<T, K, V> withBothKeys(K firstKey, K secondKey) {
-    if (index.definition.kind() != Kind.MULTI_VALUED) {
-      throw new IllegalStateException("withBothKeys needs a multi-valued index; this is " + index);
+  /**
+   * Keeps the members that have one of {@code keys}, in sort order. A unique index has none, and
+   * keeps the order of the keys.
+   */
+  public IndexQuery<T, K, V> withAnyKey(Iterable<? extends K> keys) {
+    IndexQuery<T, K, V> query =
+        narrowKeys(Condition.WHOLE_KEY, selection.condition().narrowToKeys(encodeKeys(keys)));
+    return index.definition.kind() == Kind.UNIQUE ? query : query.orderBySortValue();
+  }
+
+  /**
+   * Keeps the members that have all of {@code keys} in a multi-valued index, in sort order, as
+   * entries of the first.
+   *
+   * @throws IllegalArgumentException unless there are 1 to 32 distinct keys
+   */
+  public IndexQuery<T, K, V> withAllKeys(Iterable<? extends K> keys) {
+    checkMultiValued("withAllKeys");
+    List<KeyCondition> conditions =
+        encodeKeys(keys).stream().map(selection.condition()::narrowToKey).toList();
+    if (conditions.isEmpty()) {
+      throw new IllegalArgumentException("withAllKeys needs at least one key, but keys is empty");
     }
-    KeyPair keys = new KeyPair(encodeKey(firstKey), encodeKey(secondKey));
-    IndexQuery<T, K, V> query = narrowToPrefix(Condition.WHOLE_KEY, keys.first());
-    query.intersection = keys;
-    return query;
+    return addCondition(
+        Condition.WHOLE_KEY,
+        selection
+            .withCondition(conditions.getFirst())
+            .addFilters(conditions.subList(1, conditions.size())));
+  }
+
+  /** Like {@link #withAllKeys} for two keys. The cached nodes of an index can answer it. */
+  public IndexQuery<T, K, V> withBothKeys(K firstKey, K secondKey) {
+    checkMultiValued("withBothKeys");
+    return addCondition(
+        Condition.WHOLE_KEY, selection.narrowToPair(encodeKey(firstKey), encodeKey(secondKey)));
+  }
+
+  /**
+   * Keeps the members that {@code other} selects too, in sort order. The entries are this index's.
+   *
+   * @param other a query of this collection in this transaction, without a limit or a position.
+   *     Only its conditions apply
+   * @throws IllegalArgumentException unless both indexes have the same sort value, or none, and
+   *     neither is unique
+   */
+  public IndexQuery<T, K, V> intersect(IndexQuery<T, ?, ?> other) {
+    if (other.snapshot != snapshot || other.collection.oid != collection.oid) {
+      throw new IllegalArgumentException(
+          "intersect needs a query of the collection %s from the same transaction"
+              .formatted(collection.stored.name()));
+    }
+    if (other.limit != Integer.MAX_VALUE || other.hasPosition()) {
+      throw new IllegalArgumentException(
+          "The query of the index %s has a limit or a position. Call limit and after on the intersection"
+              .formatted(other.index.name));
+    }
+    if (index.definition.kind() == Kind.UNIQUE
+        || other.index.definition.kind() == Kind.UNIQUE
+        || !index.definition.order().equals(other.index.definition.order())) {
+      throw new IllegalArgumentException(
+          "intersect needs two indexes that are not unique and have the same orderedBy, but they are %s and %s"
+              .formatted(index, other.index));
+    }
+    return withSelection(selection.intersect(other.selection));
   }
 
   public IndexQuery<T, K, V> atLeast(K key) {
-    return narrowInterval(Condition.BOUND, encodeBound(key), null);
+    return narrowToBounds(encodeBound(key), null);
   }
 
   public IndexQuery<T, K, V> greaterThan(K key) {
-    return narrowInterval(Condition.BOUND, createPrefixEnd(encodeBound(key)), null);
+    return narrowToBounds(createPrefixEnd(encodeBound(key)), null);
   }
 
   public IndexQuery<T, K, V> atMost(K key) {
-    return narrowInterval(Condition.BOUND, interval.lowKey(), createPrefixEnd(encodeBound(key)));
+    return narrowToBounds(Encoded.NO_DATA, createPrefixEnd(encodeBound(key)));
   }
 
   public IndexQuery<T, K, V> lessThan(K key) {
-    return narrowInterval(Condition.BOUND, interval.lowKey(), encodeBound(key));
+    return narrowToBounds(Encoded.NO_DATA, encodeBound(key));
+  }
+
+  /**
+   * Keeps the members whose sort value is at least {@code value}, in sort order.
+   *
+   * @param value of the type that was passed to {@link Index#orderedBy}
+   */
+  public IndexQuery<T, K, V> sortValueAtLeast(Object value) {
+    return narrowSortValues(encodeSortValue(value), null);
+  }
+
+  /** See {@link #sortValueAtLeast}. */
+  public IndexQuery<T, K, V> sortValueGreaterThan(Object value) {
+    return narrowSortValues(createPrefixEnd(encodeSortValue(value)), null);
+  }
+
+  /** See {@link #sortValueAtLeast}. */
+  public IndexQuery<T, K, V> sortValueAtMost(Object value) {
+    return narrowSortValues(Encoded.NO_DATA, createPrefixEnd(encodeSortValue(value)));
+  }
+
+  /** See {@link #sortValueAtLeast}. */
+  public IndexQuery<T, K, V> sortValueLessThan(Object value) {
+    return narrowSortValues(Encoded.NO_DATA, encodeSortValue(value));
   }
 
   /** Keeps the record keys whose first components equal {@code components}. */
   public IndexQuery<T, K, V> withPrefix(Object... components) {
-    return narrowToPrefix(Condition.PREFIX, cutBound(index.keyCodec.encodePrefix(components)));
+    return narrowToPrefix(index.keyCodec.encodePrefix(components));
   }
 
   /**
-   * Keeps the {@code String} keys that start with {@code text}.
+   * Keeps the {@code String} keys that start with {@code text}. A multi-valued index then has sort
+   * order.
    *
    * @throws IllegalArgumentException if the keys are {@link Words}, and {@code text} is longer than
    *     {@link Words#MAX_PREFIX_CHARS}
@@ -140,8 +243,20 @@ public final class IndexQuery<T, K, V> {
     }
     checkWordPrefix(text);
     byte[] terminated = index.keyCodec.encode(text).data();
-    return narrowToPrefix(
-        Condition.PREFIX, cutBound(Arrays.copyOf(terminated, terminated.length - 1)));
+    IndexQuery<T, K, V> query = narrowToPrefix(Arrays.copyOf(terminated, terminated.length - 1));
+    return index.definition.kind() == Kind.MULTI_VALUED ? query.orderBySortValue() : query;
+  }
+
+  /**
+   * Selects the sort order, whatever the keys. The entry of a member is that of its lowest selected
+   * key. Each page takes time for every selected key.
+   */
+  public IndexQuery<T, K, V> orderBySortValue() {
+    if (index.definition.kind() == Kind.UNIQUE) {
+      throw new IllegalStateException(
+          "The index %s is unique, and so has no sort value".formatted(index.name));
+    }
+    return narrowSortValues(Encoded.NO_DATA, null);
   }
 
   /** Selects the reverse order, which is newest first if the entries sort by a time. */
@@ -157,13 +272,31 @@ public final class IndexQuery<T, K, V> {
       throw new IllegalArgumentException(
           "The entry is from the index %s, not %s".formatted(entry.index, index));
     }
-    byte[] key = entry.stored.key();
     IndexQuery<T, K, V> query = copyQuery();
-    query.ascendingRemainder =
-        ascendingRemainder.intersect(KeyInterval.ALL.getRemainder(key, false));
-    query.descendingRemainder =
-        descendingRemainder.intersect(KeyInterval.ALL.getRemainder(key, true));
-    query.lastEntry = entry;
+    query.lastKeys = appendElement(lastKeys, entry.stored.key());
+    return query;
+  }
+
+  /**
+   * Continues after a page, which may be from any process and any snapshot. Its query must have had
+   * the same collection, indexes, keys, prefixes and order. Its bounds and limit may differ.
+   *
+   * @param token from {@link Page#getNextToken}; null or empty for the first page
+   * @throws InvalidPageTokenException here if {@code token} is malformed, and when the query is
+   *     read if it belongs to another
+   */
+  public IndexQuery<T, K, V> after(@Nullable String token) {
+    if (token == null || token.isEmpty()) {
+      return this;
+    }
+    PageToken parsed = PageToken.parse(token);
+    if (parsed == null) {
+      throw new InvalidPageTokenException(
+          "The page token of %s characters is malformed or truncated. Pass the unchanged result of Page.getNextToken"
+              .formatted(token.length()));
+    }
+    IndexQuery<T, K, V> query = copyQuery();
+    query.tokens = appendElement(tokens, parsed);
     return query;
   }
 
@@ -257,43 +390,84 @@ public final class IndexQuery<T, K, V> {
 
   /** Like {@link #listValues}, with each member's reference. */
   public List<Member<T>> listMembers() {
-    List<TreeEntry> entries = readEntries(1, limit);
-    Iterator<T> values = loadValues(entries).iterator();
-    return listReferences(entries).stream()
-        .map(reference -> new Member<>(reference, values.next()))
-        .toList();
+    return loadMembers(readEntries(1, limit));
   }
 
   /** Returns the values that the entries {@linkplain Index#including include}, nulls among them. */
-  @SuppressWarnings("unchecked")
   public List<V> listIncluded() {
-    KeyCodec codec = index.includedCodec;
-    if (codec == null) {
-      throw new IllegalStateException("The index " + index.name + " includes no value");
-    }
-    List<TreeEntry> entries = readEntries(0, limit);
-    LongArrayList oids = new LongArrayList(0);
-    for (TreeEntry entry : entries) {
-      if (entry.value().length == 0) {
-        oids.add(readOid(entry));
-      }
-    }
-    Iterator<ObjectVersion> members =
-        oids.isEmpty()
-            ? Collections.emptyIterator()
-            : snapshot.unwrap().loadVersions(oids.toLongArray()).iterator();
-    List<V> values = new ArrayList<>(entries.size());
-    for (TreeEntry entry : entries) {
-      byte[] value =
-          entry.value().length == 0 ? computeIncludedValue(members.next()) : entry.value();
-      values.add((V) (value.length == 0 ? null : codec.decode(value)));
-    }
-    return values;
+    return decodeIncluded(getIncludedCodec(), readEntries(0, limit));
   }
 
-  /** Counts the entries, which reads them all. */
+  /** Like {@link #listMembers}, with the token of the next page. */
+  public Page<Member<T>> listMemberPage() {
+    return readPage(1, this::loadMembers);
+  }
+
+  /** Like {@link #listEntries}, with the token of the next page. */
+  public Page<IndexEntry<T, K>> listEntryPage() {
+    return readPage(
+        0, entries -> entries.stream().map(entry -> new IndexEntry<>(index, entry)).toList());
+  }
+
+  /** Like {@link #listIncluded}, with each member's reference and the token of the next page. */
+  public Page<Included<T, V>> listIncludedPage() {
+    KeyCodec codec = getIncludedCodec();
+    return readPage(
+        0,
+        entries -> {
+          Iterator<V> values = decodeIncluded(codec, entries).iterator();
+          return listReferences(entries).stream()
+              .map(reference -> new Included<T, V>(reference, values.next()))
+              .toList();
+        });
+  }
+
+  /**
+   * Returns the number of results. It reads them all, unless the index is {@linkplain Index#counted
+   * counted} and the query selects whole keys.
+   *
+   * @throws IncompleteIndexException if the index is declared counted, but its counts are not built
+   */
   public long countEntries() {
-    return streamEntries().count();
+    try (var _ = snapshot.enterCall()) {
+      StoredIndex counts = findCounts();
+      Kind kind = index.definition.kind();
+      OptionalLong count =
+          counts == null || hasPosition()
+              ? OptionalLong.empty()
+              : createCounter()
+                  .findEntryCount(
+                      counts.getHandle(), kind != Kind.UNIQUE, kind == Kind.MULTI_VALUED);
+      return count.isPresent()
+          ? Math.min(count.getAsLong(), limit == Integer.MAX_VALUE ? Long.MAX_VALUE : limit)
+          : scanEntryCount();
+    }
+  }
+
+  /**
+   * Returns the keys that have a selected member, in their order. The limit counts keys. It reads
+   * one entry of each key, and runs one query for each if the query narrows a key's members.
+   */
+  public List<K> listDistinctKeys() {
+    try (var _ = snapshot.enterCall()) {
+      return createCounter().streamKeys(limit).map(this::decodeKey).toList();
+    }
+  }
+
+  /**
+   * Like {@link #listDistinctKeys}, with each key's number of selected members. See {@link
+   * #countEntries} for what it reads.
+   */
+  public SequencedMap<K, Long> countByKey() {
+    try (var _ = snapshot.enterCall()) {
+      StoredIndex counts = findCounts();
+      boolean hasKeyCounts = index.definition.kind() != Kind.UNIQUE;
+      SequencedMap<K, Long> countsByKey = new LinkedHashMap<>();
+      createCounter()
+          .streamCounts(counts != null && hasKeyCounts ? counts.getHandle() : null, limit)
+          .forEachOrdered(each -> countsByKey.put(decodeKey(each.key()), each.count()));
+      return Collections.unmodifiableSequencedMap(countsByKey);
+    }
   }
 
   /**
@@ -309,13 +483,8 @@ public final class IndexQuery<T, K, V> {
           "The query reads the snapshot %s, but the transaction checks for changes after %s. Select in that transaction"
               .formatted(snapshot.getSnapshotTid(), transaction.getSnapshotTid()));
     }
-    MapHandle handle = stored.getHandle();
     transaction.checkCurrent(owner.definitions); // Writers skip an index that is being dropped.
-    transaction.openMap(handle).checkCurrent(interval);
-    if (intersection != null) {
-      byte[] second = intersection.second();
-      transaction.openMap(handle).checkCurrent(new KeyInterval(second, createPrefixEnd(second)));
-    }
+    selection.visitIntervals((map, interval) -> transaction.openMap(map).checkCurrent(interval));
     return this;
   }
 
@@ -341,7 +510,9 @@ public final class IndexQuery<T, K, V> {
     if (joined.snapshot != snapshot) {
       throw new IllegalArgumentException("A joined query must be from the same transaction");
     }
-    if (joined.condition != Condition.NONE || joined.lastEntry != null) {
+    if (joined.condition != Condition.NONE
+        || joined.hasPosition()
+        || !joined.selection.hasOnlyKeyConditions()) {
       throw new IllegalArgumentException(
           "The joined query of the index %s has a condition. Pass it without one: the join supplies its key"
               .formatted(joined.index.name));
@@ -350,14 +521,15 @@ public final class IndexQuery<T, K, V> {
       return this;
     }
     IndexQuery<T, K, V> query = copyQuery();
-    query.joins = new ArrayList<>(joins);
-    query.joins.add(
-        new FetchHint.Join(
-            key,
-            snapshot.openMap(joined.stored.getHandle()),
-            ALL_SUFFIXES,
-            joined.descending,
-            joined.createHint(0, joined.limit)));
+    query.joins =
+        appendElement(
+            joins,
+            new FetchHint.Join(
+                key,
+                snapshot.openMap(joined.stored.getHandle()),
+                EntrySelection.ALL_SUFFIXES,
+                joined.descending,
+                joined.createHint(0, joined.limit)));
     return query;
   }
 
@@ -396,6 +568,86 @@ public final class IndexQuery<T, K, V> {
     }
   }
 
+  /** Reads one entry beyond the limit, to know whether a next page exists. */
+  private <E> Page<E> readPage(int referenceDepth, Function<List<TreeEntry>, List<E>> decoder) {
+    if (limit == 0) {
+      throw new IllegalStateException("A page needs a limit of at least 1, but it is 0");
+    }
+    List<TreeEntry> entries =
+        readEntries(referenceDepth, limit == Integer.MAX_VALUE ? limit : limit + 1);
+    return entries.size() <= limit
+        ? new Page<>(decoder.apply(entries), null)
+        : new Page<>(
+            decoder.apply(entries.subList(0, limit)),
+            selection
+                .createToken(collection.oid, descending, entries.get(limit - 1).key())
+                .format());
+  }
+
+  private long scanEntryCount() {
+    EntryCursor cursor = openCursor(0, Math.min(limit, MapQuery.MAX_PAGE_ENTRIES));
+    return EntryStreams.streamCursor(
+            cursor, limit == Integer.MAX_VALUE ? Long.MAX_VALUE : limit, entry -> entry)
+        .count();
+  }
+
+  private @Nullable StoredIndex findCounts() {
+    StoredIndex counts = collection.findCompleteCounts(index.name);
+    if (counts == null && index.isCounted) {
+      throw new IncompleteIndexException(
+          "The counts of the index %s of the collection %s are not complete at transaction %s. Call buildIndex with the counted declaration"
+              .formatted(index.name, collection.stored.name(), snapshot.getSnapshotTid()));
+    }
+    return counts;
+  }
+
+  private SelectionCounter createCounter() {
+    if (hasPosition()) {
+      throw new IllegalStateException(
+          "after continues a list of members. Continue a list of keys with greaterThan or lessThan");
+    }
+    return new SelectionCounter(selection, snapshot::openMap, descending);
+  }
+
+  private boolean hasPosition() {
+    return !lastKeys.isEmpty() || !tokens.isEmpty();
+  }
+
+  private List<Member<T>> loadMembers(List<TreeEntry> entries) {
+    Iterator<T> values = loadValues(entries).iterator();
+    return listReferences(entries).stream()
+        .map(reference -> new Member<>(reference, values.next()))
+        .toList();
+  }
+
+  private KeyCodec getIncludedCodec() {
+    if (index.includedCodec == null) {
+      throw new IllegalStateException("The index " + index.name + " includes no value");
+    }
+    return index.includedCodec;
+  }
+
+  @SuppressWarnings("unchecked")
+  private List<V> decodeIncluded(KeyCodec codec, List<TreeEntry> entries) {
+    LongArrayList oids = new LongArrayList(0);
+    for (TreeEntry entry : entries) {
+      if (entry.value().length == 0) {
+        oids.add(readOid(entry));
+      }
+    }
+    Iterator<ObjectVersion> members =
+        oids.isEmpty()
+            ? Collections.emptyIterator()
+            : snapshot.unwrap().loadVersions(oids.toLongArray()).iterator();
+    List<V> values = new ArrayList<>(entries.size());
+    for (TreeEntry entry : entries) {
+      byte[] value =
+          entry.value().length == 0 ? computeIncludedValue(members.next()) : entry.value();
+      values.add((V) (value.length == 0 ? null : codec.decode(value)));
+    }
+    return values;
+  }
+
   private List<T> loadValues(List<TreeEntry> entries) {
     List<T> values = snapshot.getAll(listReferences(entries));
     values.forEach(owner::castMember);
@@ -425,29 +677,46 @@ public final class IndexQuery<T, K, V> {
   }
 
   private EntryCursor openCursor(int referenceDepth, int maxCount) {
-    if (intersection != null && lastEntry != null && !interval.contains(lastEntry.stored.key())) {
+    for (PageToken token : tokens) {
+      if (token.queryHash() != selection.computeHash(collection.oid, descending)) {
+        throw new InvalidPageTokenException(
+            "The page token belongs to another query than this one of the index %s of the collection %s. Repeat the first page's index, keys, prefix and order, or start without a token"
+                .formatted(index.name, collection.stored.name()));
+      }
+    }
+    return maxCount == 0
+        ? () -> null
+        : selection.openCursor(
+            snapshot::openMap, lastKeys, tokens, descending, createHint(referenceDepth, maxCount));
+  }
+
+  @SuppressWarnings("unchecked")
+  private K decodeKey(byte[] key) {
+    return (K) index.keyCodec.decode(key);
+  }
+
+  /** Returns the distinct keys in the given order. */
+  private List<byte[]> encodeKeys(Iterable<? extends K> keys) {
+    Set<byte[]> distinctKeys = new TreeSet<>(Arrays::compareUnsigned);
+    List<byte[]> encodedKeys = new ArrayList<>();
+    for (K key : keys) {
+      byte[] encoded = encodeKey(key);
+      if (distinctKeys.add(encoded)) {
+        encodedKeys.add(encoded);
+      }
+    }
+    return encodedKeys;
+  }
+
+  private byte[] encodeSortValue(Object value) {
+    KeyCodec codec = index.getOrderCodec();
+    if (!codec.type().isInstance(value)) {
       throw new IllegalArgumentException(
-          "after needs an entry of the first key of withBothKeys, but got " + lastEntry);
+          "The index %s is ordered by a %s, but value is %s"
+              .formatted(
+                  index.name, codec.type().getName(), value == null ? null : value.getClass()));
     }
-    KeyInterval remaining =
-        interval.intersect(descending ? descendingRemainder : ascendingRemainder);
-    if (maxCount == 0 || remaining.isEmpty()) {
-      return () -> null;
-    }
-    MapReader map = snapshot.openMap(stored.getHandle());
-    FetchHint hint = createHint(referenceDepth, maxCount);
-    if (intersection == null) {
-      return map.openCursor(remaining, descending, hint);
-    }
-    // Both bounds of a non-empty part of the first key's interval start with that key.
-    int length = intersection.first().length;
-    byte[] highKey = remaining.highKey();
-    KeyInterval suffixes =
-        new KeyInterval(
-            Arrays.copyOfRange(remaining.lowKey(), length, remaining.lowKey().length),
-            highKey == null ? null : Arrays.copyOfRange(highKey, length, highKey.length));
-    return map.openIntersection(
-        intersection.first(), intersection.second(), suffixes, descending, hint);
+    return cutBound(codec.encode(value).data());
   }
 
   private byte[] encodeKey(K key) {
@@ -470,35 +739,55 @@ public final class IndexQuery<T, K, V> {
     }
   }
 
-  private IndexQuery<T, K, V> narrowToPrefix(Condition added, byte[] prefix) {
-    return narrowInterval(added, prefix, createPrefixEnd(prefix));
+  private void checkMultiValued(String methodName) {
+    if (index.definition.kind() != Kind.MULTI_VALUED) {
+      throw new IllegalStateException(
+          "%s needs a multi-valued index; this is %s".formatted(methodName, index));
+    }
   }
 
-  private IndexQuery<T, K, V> narrowInterval(
-      Condition added, byte[] lowKey, byte @Nullable [] highKey) {
+  private IndexQuery<T, K, V> narrowToPrefix(byte[] prefix) {
+    return narrowKeys(Condition.PREFIX, selection.condition().narrowToPrefix(cutBound(prefix)));
+  }
+
+  private IndexQuery<T, K, V> narrowToBounds(byte[] lowKey, byte @Nullable [] highKey) {
+    return narrowKeys(
+        Condition.BOUND, selection.condition().narrowToInterval(new KeyInterval(lowKey, highKey)));
+  }
+
+  private IndexQuery<T, K, V> narrowSortValues(byte[] lowKey, byte @Nullable [] highKey) {
+    return withSelection(selection.narrowSuffixes(new KeyInterval(lowKey, highKey)));
+  }
+
+  private IndexQuery<T, K, V> narrowKeys(Condition added, KeyCondition keys) {
+    return addCondition(added, selection.withCondition(keys));
+  }
+
+  private IndexQuery<T, K, V> addCondition(Condition added, EntrySelection narrowed) {
     Condition strongest = condition.compareTo(added) > 0 ? condition : added;
     boolean hasBound = condition == Condition.BOUND || added == Condition.BOUND;
     if (index.definition.kind() == Kind.MULTI_VALUED
         && condition != Condition.NONE
         && (!hasBound || strongest == Condition.WHOLE_KEY)) {
       throw new IllegalStateException(
-          "The query already selects keys of the multi-valued index %s, and a further condition would test the same key, not another key of the member. Use withBothKeys alone for two keys, and filter its result for more"
+          "The query already selects keys of the multi-valued index %s, and a further condition would test the same key, not another key of the member. Use withAllKeys, or intersect with a second query of this index"
               .formatted(index.name));
     }
-    IndexQuery<T, K, V> query = copyQuery();
+    IndexQuery<T, K, V> query = withSelection(narrowed);
     query.condition = strongest;
-    query.interval = interval.intersect(new KeyInterval(lowKey, highKey));
     return query;
   }
 
   private IndexQuery<T, K, V> copyQuery() {
-    IndexQuery<T, K, V> copy = new IndexQuery<>(snapshot, owner, collection, index, stored);
-    copy.interval = interval;
-    copy.intersection = intersection;
+    return withSelection(selection);
+  }
+
+  private IndexQuery<T, K, V> withSelection(EntrySelection newSelection) {
+    IndexQuery<T, K, V> copy =
+        new IndexQuery<>(snapshot, owner, collection, index, stored, newSelection);
     copy.condition = condition;
-    copy.ascendingRemainder = ascendingRemainder;
-    copy.descendingRemainder = descendingRemainder;
-    copy.lastEntry = lastEntry;
+    copy.lastKeys = lastKeys;
+    copy.tokens = tokens;
     copy.descending = descending;
     copy.limit = limit;
     copy.fetchDepth = fetchDepth;
@@ -510,10 +799,9 @@ public final class IndexQuery<T, K, V> {
     return bound.length <= MAX_BOUND_BYTES ? bound : Arrays.copyOf(bound, MAX_BOUND_BYTES);
   }
 
-  /** No component or character starts with 0xff. */
-  private static byte[] createPrefixEnd(byte[] prefix) {
-    byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
-    end[prefix.length] = (byte) 0xff;
-    return end;
+  private static <E> List<E> appendElement(List<E> elements, E added) {
+    List<E> extended = new ArrayList<>(elements);
+    extended.add(added);
+    return extended;
   }
 }

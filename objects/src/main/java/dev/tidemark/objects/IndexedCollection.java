@@ -169,10 +169,41 @@ public final class IndexedCollection<T> {
         snapshot, this, collection, index, collection.getCompleteIndex(snapshot, index));
   }
 
-  /** Returns whether queries can use {@code index} in {@code snapshot}. */
+  /**
+   * Returns the number of members. It reads one counter after {@link #buildMemberCount}, and
+   * otherwise an entry for each member.
+   */
+  public long countMembers(ObjectSnapshot snapshot) {
+    try (var _ = snapshot.enterCall()) {
+      return readCollection(snapshot).countMembers(snapshot);
+    }
+  }
+
+  /**
+   * Has every writer maintain the number of members, and counts the existing ones beside them. It
+   * writes nothing if that count is complete, so an application can call it at each start.
+   */
+  public void buildMemberCount() {
+    startRebuild();
+    database.execute(transaction -> admin.openLifecycle(transaction).startMemberCount());
+    admin.finishBuilds(StoredCollection.MEMBER_COUNT_NAME::equals);
+  }
+
+  /** Reverses {@link #buildMemberCount}, and returns false if there is no such count. */
+  public boolean dropMemberCount() {
+    return admin.dropCounts(StoredCollection.MEMBER_COUNT_NAME);
+  }
+
+  /** Drops the {@linkplain Index#counted counts} of an index, and returns false if it has none. */
+  public boolean dropCounts(String indexName) {
+    return !indexName.isBlank() && admin.dropCounts(indexName);
+  }
+
+  /** Returns whether queries can use {@code index}, with its counts, in {@code snapshot}. */
   public boolean isComplete(ObjectSnapshot snapshot, Index<T, ?, ?> index) {
     CollectionVersion collection = readCollection(snapshot);
-    return collection.isComplete(collection.findDeclaredIndex(index));
+    return collection.isComplete(collection.findDeclaredIndex(index))
+        && (!index.isCounted || collection.findCompleteCounts(index.name) != null);
   }
 
   /**

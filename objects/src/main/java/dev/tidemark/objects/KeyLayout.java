@@ -47,6 +47,9 @@ final class KeyLayout {
 
   private static final Map<String, KeyLayout> INSTANCES = new ConcurrentHashMap<>();
 
+  /** The types of an {@link EntryField} that holds a whole value. */
+  final String elementTypes;
+
   private final List<Scalar> scalars;
 
   private KeyLayout(String layout) {
@@ -55,6 +58,8 @@ final class KeyLayout {
             .filter(name -> !name.isEmpty())
             .map(name -> Objects.requireNonNull(SCALARS.get(name), name))
             .toList();
+    elementTypes =
+        listScalarLayouts().stream().map(KeyLayout::getElementTypes).collect(Collectors.joining());
   }
 
   static KeyLayout getInstance(String layout) {

@@ -49,10 +49,12 @@ final class MemberRestorer implements ProtectedRestorer {
       if (previousCollection != null) {
         changeEntries(previousCollection, oid, current.data(), null);
         previousCollection.stored.getMemberMap().removeMember(transaction, oid);
+        previousCollection.stored.addToMemberCount(transaction, -1);
       }
       if (collection != null) {
         changeEntries(collection, oid, null, target.data());
         collection.stored.getMemberMap().addMember(transaction, oid);
+        collection.stored.addToMemberCount(transaction, 1);
       }
     }
     Transaction raw = transaction.unwrap();

@@ -129,6 +129,8 @@ final class MemberWriter implements ObjectWriter {
           } else if (previous == null || !previous.kind().isProtected()) {
             collection.stored.getMemberMap().addMember(transaction, oid);
           }
+          collection.stored.addToMemberCount(
+              transaction, (data == null ? 0 : 1) - (previous == null && !isDamaged ? 0 : 1));
           return true;
         });
   }

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.objects.query.CountMap;
+import dev.tidemark.objects.query.CountMap.KeyCount;
 import dev.tidemark.tree.NodeLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param members the root of the {@link MemberMap}
  * @param memberTypes the stored names of the types with which it was created
  * @param previousMembers the maps of members whose objects a rebuild has yet to protect
+ * @param counts the {@link CountMap}s, each under the name of its index or {@link
+ *     #MEMBER_COUNT_NAME}. One that is being dropped is among the indexes instead
  */
 @StoredType(
     name = StoredCollection.TYPE_NAME,
@@ -26,9 +30,13 @@ record StoredCollection(
     List<StoredIndex> indexes,
     @StoredField(defaultToEmpty = true) Optional<Ref<MapDescriptor>> membersDescriptor,
     @StoredField(defaultToEmpty = true) Set<String> memberTypes,
-    @StoredField(defaultToEmpty = true) List<Ref<?>> previousMembers) {
+    @StoredField(defaultToEmpty = true) List<Ref<?>> previousMembers,
+    @StoredField(defaultToEmpty = true) List<StoredIndex> counts) {
   static final String TYPE_NAME = "tidemark.Collection";
   static final int NODE_BYTES = NodeLimits.DEFAULT_NODE_BYTES;
+
+  /** No index has a blank name. */
+  static final String MEMBER_COUNT_NAME = "";
 
   enum State {
     /** Writers maintain it, and queries refuse it. */
@@ -45,7 +53,7 @@ record StoredCollection(
     DROPPING
   }
 
-  /** One index, or the map of members that a rebuild has replaced. */
+  /** One index, its counts, or the map of members that a rebuild has replaced. */
   @StoredType(
       name = "tidemark.Index",
       removedFields = {"id", "signature"})
@@ -76,12 +84,18 @@ record StoredCollection(
     StoredIndex withState(State newState) {
       return new StoredIndex(name, root, cached, newState, descriptor, definition);
     }
+
+    /** Adds to the counters of this map of counts. */
+    void addAmounts(ObjectTransaction transaction, List<KeyCount> amounts) {
+      transaction.writeProtectedMap(
+          getHandle(), map -> amounts.forEach(amount -> map.add(amount.key(), amount.count())));
+    }
   }
 
   /**
    * The object before the root of each map of a collection. Its kind protects that map. It also
    * holds the position of the map's build, so that a batch conflicts with no writer of other
-   * members.
+   * members. For counts, that is the number of the build's commits.
    */
   @StoredType(name = "tidemark.IndexBuild")
   record MapDescriptor(long nextOid) {}
@@ -114,6 +128,42 @@ record StoredCollection(
     return null;
   }
 
+  @Nullable StoredIndex findCounts(String indexName) {
+    for (int position = 0; position < counts.size(); position++) {
+      if (counts.get(position).name().equals(indexName)) {
+        return counts.get(position);
+      }
+    }
+    return null;
+  }
+
+  /** Adds {@code added}, in place of any counts with its name. */
+  StoredCollection putCounts(StoredIndex added) {
+    List<StoredIndex> newCounts = listOtherCounts(added.name());
+    newCounts.add(added);
+    return withCounts(newCounts);
+  }
+
+  StoredCollection dropCounts(String indexName) {
+    StoredIndex dropped = findCounts(indexName);
+    return dropped == null
+        ? this
+        : withCounts(listOtherCounts(indexName)).addIndex(dropped.withState(State.DROPPING));
+  }
+
+  StoredCollection withCounts(List<StoredIndex> newCounts) {
+    return new StoredCollection(
+        name, members, indexes, membersDescriptor, memberTypes, previousMembers, newCounts);
+  }
+
+  /** Adds {@code amount} to the count of the members, if there is one. */
+  void addToMemberCount(ObjectTransaction transaction, int amount) {
+    StoredIndex memberCount = findCounts(MEMBER_COUNT_NAME);
+    if (memberCount != null && amount != 0) {
+      memberCount.addAmounts(transaction, List.of(new KeyCount(CountMap.TOTAL_KEY, amount)));
+    }
+  }
+
   MemberMap getMemberMap() {
     return new MemberMap(members);
   }
@@ -134,11 +184,18 @@ record StoredCollection(
   }
 
   StoredCollection withPreviousMembers(List<Ref<?>> roots) {
-    return new StoredCollection(name, members, indexes, membersDescriptor, memberTypes, roots);
+    return new StoredCollection(
+        name, members, indexes, membersDescriptor, memberTypes, roots, counts);
+  }
+
+  private List<StoredIndex> listOtherCounts(String indexName) {
+    List<StoredIndex> others = new ArrayList<>(counts);
+    others.removeIf(each -> each.name().equals(indexName));
+    return others;
   }
 
   private StoredCollection withIndexes(List<StoredIndex> newIndexes) {
     return new StoredCollection(
-        name, members, newIndexes, membersDescriptor, memberTypes, previousMembers);
+        name, members, newIndexes, membersDescriptor, memberTypes, previousMembers, counts);
   }
 }

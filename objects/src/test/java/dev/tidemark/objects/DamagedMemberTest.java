@@ -51,6 +51,9 @@ class DamagedMemberTest {
   @BeforeEach
   void createDamagedDatabase() throws IOException {
     openDatabase();
+    posts.buildIndex(BY_SLUG.counted());
+    posts.buildIndex(BY_INITIAL.counted());
+    posts.buildMemberCount();
     member = database.run(tx -> posts.insert(tx, new Post("tide", "old " + MARKER)));
     database.run(tx -> posts.insert(tx, INTACT_POST));
     nonMember =
@@ -190,7 +193,7 @@ class DamagedMemberTest {
   }
 
   private long countEntries() {
-    return database.read(snapshot -> posts.select(snapshot, BY_SLUG).countEntries());
+    return database.read(snapshot -> posts.select(snapshot, BY_SLUG).listEntries().size());
   }
 
   private static void assertDamagedRecord(ThrowingCallable call) {

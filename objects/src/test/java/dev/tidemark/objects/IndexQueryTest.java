@@ -82,8 +82,10 @@ class IndexQueryTest {
       }
       assertThat(words.withBothKeys("sea", "sea").countEntries()).isEqualTo(2);
       var swapped = words.withBothKeys("blue", "calm").listEntries().getFirst();
-      assertThatThrownBy(() -> words.withBothKeys("calm", "blue").after(swapped).listEntries())
-          .isInstanceOf(IllegalArgumentException.class);
+      var both = words.withBothKeys("calm", "blue");
+      assertThat(both.listEntries()).hasSize(1);
+      assertThat(both.after(swapped).listEntries()).isEmpty();
+      assertThat(both.descending().after(swapped).listEntries()).isEmpty();
     }
   }
 
