@@ -37,7 +37,9 @@ public record LogSettings(
     @Nullable PortAccess access) {
   public static final Duration DEFAULT_MARKER_EXPIRY = Duration.ofSeconds(60);
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
-  public static final long DEFAULT_RETAINED_BYTES = 8L << 30;
+
+  /** Seven hours of a log that grows by 16 MB a second. */
+  public static final long DEFAULT_RETAINED_BYTES = 384L << 30;
 
   public LogSettings {
     if (initialMembers.stream().noneMatch(member -> member.id() == memberId)) {

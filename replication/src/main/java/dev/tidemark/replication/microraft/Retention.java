@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides which entries below the checkpoint are purged. Every server keeps an eighth of {@code
- * retainedBytes}. While a member lags and the disk has room, the leader keeps up to all of them.
- * Entries under a hold are kept regardless. Thread-safe.
+ * Decides which entries below the checkpoint are purged. Every server keeps a small reserve. While
+ * a member lags, it keeps up to {@code retainedBytes}, but no more than stays free on its disk. So
+ * the log yields to the store, and a member that never returns fills no disk. Entries under a hold
+ * are kept regardless. Thread-safe.
  */
 final class Retention {
   private static final int RESERVE_DIVISOR = 8;
+  private static final long MAX_RESERVE_BYTES = 1L << 30;
 
   private final DurableLog log;
   private final long retainedBytes;
@@ -36,7 +38,7 @@ final class Retention {
   /**
    * Purges what is no longer needed.
    *
-   * @param replicatedIndex the index that every member is known to have
+   * @param replicatedIndex on the leader, the index that every member is known to have
    */
   synchronized void purgeEntries(long checkpointIndex, long replicatedIndex) throws IOException {
     long maxIndex =
@@ -45,10 +47,13 @@ final class Retention {
             : Math.min(checkpointIndex, Collections.min(holds.values()) - 1);
     long usableBytes = log.getUsableBytes();
     // Leases are renewed through the log, so it must not outgrow a disk that refuses commits.
-    long reserveBytes = Math.min(retainedBytes / RESERVE_DIVISOR, usableBytes / 2);
-    log.purgeThrough(Math.min(maxIndex, replicatedIndex), reserveBytes);
-    if (replicatedIndex < maxIndex) {
-      log.purgeThrough(maxIndex, usableBytes > retainedBytes / 2 ? retainedBytes : reserveBytes);
+    long reserveBytes =
+        Math.min(Math.min(retainedBytes / RESERVE_DIVISOR, MAX_RESERVE_BYTES), usableBytes / 2);
+    // A follower keeps what another voter lacks, since it may become the leader.
+    long unneededIndex = Math.min(replicatedIndex, log.getUnanimousIndex());
+    log.purgeThrough(Math.min(maxIndex, unneededIndex), reserveBytes);
+    if (unneededIndex < maxIndex) {
+      log.purgeThrough(maxIndex, Math.min(retainedBytes, usableBytes / 2 + log.getSizeBytes() / 2));
     }
   }
 }

@@ -7,23 +7,28 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.microraft.store.Entry;
+import dev.tidemark.replication.microraft.store.HostTime;
+import dev.tidemark.replication.microraft.store.LogEnvironment;
+import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each entry fills one segment, and the checkpoint is at the last entry. */
 class RetentionTest {
   private static final int RETAINED_SEGMENTS = 16;
-  private static final long RETAINED_BYTES = RETAINED_SEGMENTS * (64L << 10);
+  private static final int SEGMENT_BYTES = 64 << 10;
+  private static final long RETAINED_BYTES = (long) RETAINED_SEGMENTS * SEGMENT_BYTES;
+  private static final Path DIRECTORY = Path.of("/log");
 
-  @TempDir Path directory;
+  private final MemoryDisk disk = new MemoryDisk(1);
   private DurableLog log;
   private Retention retention;
 
@@ -31,7 +36,7 @@ class RetentionTest {
   void openLog() throws IOException {
     LogSettings settings =
         new LogSettings(
-            directory,
+            DIRECTORY,
             UUID.randomUUID(),
             0,
             List.of(new Member(0, "client:1", "peer:1", true)),
@@ -42,7 +47,16 @@ class RetentionTest {
             null);
     log =
         new DurableLog(
-            settings, MicroRaftLog.getDefaultMarkerDirectory(), new DurableLog.Listener() {});
+            settings,
+            new LogEnvironment(
+                disk,
+                new MemoryDisk(2),
+                () -> Path.of("/"),
+                Runnable::run,
+                new Random(1),
+                () -> 0,
+                () -> new HostTime(0, 0)),
+            new DurableLog.Listener() {});
     log.recover(LogPosition.START);
     retention = new Retention(log, RETAINED_BYTES);
     appendEntries(40);
@@ -60,6 +74,32 @@ class RetentionTest {
   }
 
   @Test
+  void followerKeepsWhatAnotherVoterLacks() throws IOException {
+    retention.purgeEntries(log.getDurableIndex(), Long.MAX_VALUE);
+    assertThat(log.getDurableIndex() - log.getBaseIndex()).isBetween(16L, 19L);
+  }
+
+  @Test
+  void keepsNoMoreThanStaysFreeAndYieldsToOtherFiles() throws IOException {
+    retention = new Retention(log, LogSettings.DEFAULT_RETAINED_BYTES);
+    disk.setCapacityBytes(100 * SEGMENT_BYTES);
+    assertThat(purgeAndCount(0)).isEqualTo(40);
+    for (int count = 0; count < 100; count++) {
+      appendEntries(1);
+      purgeAndCount(0);
+      log.maintainSpareFiles();
+    }
+    assertThat(purgeAndCount(0)).isBetween(48L, 53L);
+
+    disk.replaceFile(DIRECTORY.resolveSibling("store"), new byte[40 * SEGMENT_BYTES]);
+    assertThat(purgeAndCount(0)).isBetween(28L, 33L);
+    for (int count = 0; count < 20; count++) {
+      log.maintainSpareFiles();
+    }
+    assertThat(log.getUsableBytes()).isGreaterThan(14L * SEGMENT_BYTES);
+  }
+
+  @Test
   void keepsHeldEntriesUntilRelease() throws IOException {
     Runnable release = retention.holdFrom(2);
     assertThat(purgeAndCount(0)).isEqualTo(40);
@@ -70,6 +110,7 @@ class RetentionTest {
   }
 
   private long purgeAndCount(long replicatedIndex) throws IOException {
+    log.recordUnanimousIndex(Math.min(replicatedIndex, log.getDurableIndex()));
     retention.purgeEntries(log.getDurableIndex(), replicatedIndex);
     return log.getDurableIndex() - log.getBaseIndex();
   }

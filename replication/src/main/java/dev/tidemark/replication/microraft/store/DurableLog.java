@@ -539,6 +539,11 @@ public final class DurableLog implements AutoCloseable {
     files.purgeThrough(index, retainedBytes);
   }
 
+  /** Returns the size of the log's files, spare ones included. Thread-safe. */
+  public long getSizeBytes() {
+    return files.getSizeBytes();
+  }
+
   public long getUsableBytes() throws IOException {
     return environment.disk().getUsableBytes(settings.directory());
   }

@@ -31,6 +31,11 @@ final class SegmentFiles {
   private static final int FILL_CHUNK_BYTES = 256 << 10;
   private static final long MAX_SURPLUS_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** A run of deletions stalls the disk, but a catch-up can leave 12,000 surplus files. */
+  private static final int MAX_DELETION_COUNT = 4;
+
+  private static final int SPARE_FILES_PER_DELETION = 64;
+
   private final Disk disk;
   private final RandomGenerator random;
   private final LongSupplier nanoClock;
@@ -190,13 +195,23 @@ final class SegmentFiles {
     }
   }
 
-  /** Creates the missing spare files and deletes a surplus one. Blocks; one caller at a time. */
+  /**
+   * Creates the missing spare files and deletes some surplus ones. Blocks; one caller at a time.
+   */
   void maintainSpareFiles() throws IOException {
     prepareSpareFiles(SPARE_COUNT);
-    Path surplus = takeSurplusFile();
-    if (surplus != null) {
+    int spareCount = countSpareFiles();
+    boolean isSpaceScarce = disk.getUsableBytes(directory) < (long) spareCount * segmentBytes;
+    int deletionCount = Math.min(MAX_DELETION_COUNT, 1 + spareCount / SPARE_FILES_PER_DELETION);
+    for (Path surplus;
+        deletionCount-- > 0 && (surplus = takeSurplusFile(isSpaceScarce)) != null; ) {
       disk.deleteFile(surplus);
     }
+  }
+
+  /** Returns the size of the segments and the spare files. */
+  synchronized long getSizeBytes() {
+    return (long) (list.segments().size() + spareFiles.size()) * segmentBytes;
   }
 
   /**
@@ -217,12 +232,15 @@ final class SegmentFiles {
     spareFiles.addLast(path);
   }
 
-  private synchronized @Nullable Path takeSurplusFile() {
+  private synchronized @Nullable Path takeSurplusFile(boolean isSpaceScarce) {
     long nowNanos = nanoClock.getAsLong();
     if (spareFiles.size() <= SPARE_COUNT) {
       lastWithoutSurplusNanos = nowNanos;
+      return null;
     }
-    return nowNanos - lastWithoutSurplusNanos > MAX_SURPLUS_NANOS ? spareFiles.removeFirst() : null;
+    return isSpaceScarce || nowNanos - lastWithoutSurplusNanos > MAX_SURPLUS_NANOS
+        ? spareFiles.removeFirst()
+        : null;
   }
 
   private String createRandomName() {

@@ -7,9 +7,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The segments that make up the log, oldest first. Immutable. */
-record SegmentList(List<Segment> segments) {
-  SegmentList {
-    segments = List.copyOf(segments);
+final class SegmentList {
+  private final List<Segment> segments;
+
+  /** For each segment, the lowest {@code previousIndex} from it on. They never descend. */
+  private final long[] baseIndexes;
+
+  SegmentList(List<Segment> segments) {
+    this.segments = List.copyOf(segments);
+    baseIndexes = new long[segments.size() + 1];
+    baseIndexes[segments.size()] = Long.MAX_VALUE;
+    for (int position = segments.size() - 1; position >= 0; position--) {
+      baseIndexes[position] =
+          Math.min(baseIndexes[position + 1], this.segments.get(position).previousIndex());
+    }
+  }
+
+  List<Segment> segments() {
+    return segments;
   }
 
   /** Keeps the newest segment and its predecessors, back to a gap or the start of the log. */
@@ -42,20 +57,21 @@ record SegmentList(List<Segment> segments) {
 
   /** Returns the position of the segment for the entry {@code index}, or -1 if it is purged. */
   int findPosition(long index) {
-    int position = segments.size() - 1;
-    while (position >= 0 && segments.get(position).previousIndex() >= index) {
-      position--;
+    int low = 0;
+    for (int high = segments.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (baseIndexes[middle] < index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return position;
+    return low - 1;
   }
 
   /** Returns the highest index that no segment after {@code position} replaces. */
   long getEndIndex(int position) {
-    long endIndex = Long.MAX_VALUE;
-    for (int i = position + 1; i < segments.size(); i++) {
-      endIndex = Math.min(endIndex, segments.get(i).previousIndex());
-    }
-    return endIndex;
+    return baseIndexes[position + 1];
   }
 
   /**
