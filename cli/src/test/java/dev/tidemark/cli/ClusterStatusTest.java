@@ -6,9 +6,11 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.status.ServerStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterStatusTest {
@@ -54,6 +56,37 @@ class ClusterStatusTest {
         new String(Json.encode(DEGRADED), StandardCharsets.UTF_8).replace("\"degraded\":true,", "");
     assertThat(isHealthy(Json.decode(json.getBytes(StandardCharsets.UTF_8), ServerStatus.class)))
         .isTrue();
+  }
+
+  @Test
+  void siteWithHalfOfTheVotersIsCritical() {
+    assertThat(findCriticalSites("a", "a", "b")).containsExactly("a");
+    assertThat(findCriticalSites("a", "a", "b", "b")).containsExactly("a", "b");
+    assertThat(findCriticalSites("a", "a", "b", "b", "c")).isEmpty();
+    assertThat(findCriticalSites("", "", "b")).isEmpty();
+  }
+
+  private static List<String> findCriticalSites(String... sites) {
+    List<Member> members =
+        IntStream.range(0, sites.length)
+            .mapToObj(id -> new Member(id, id + ":1", id + ":2", true))
+            .toList();
+    List<ClusterStatus.Answer> answers = new ArrayList<>();
+    for (Member member : members) {
+      Map<String, ?> fields =
+          Map.of(
+              "memberId",
+              member.id(),
+              "site",
+              sites[member.id()],
+              "members",
+              members,
+              "memberLags",
+              List.of());
+      ServerStatus status = Json.decode(Json.encode(fields), ServerStatus.class);
+      answers.add(new ClusterStatus.Answer(member.clientAddress(), status, List.of(), null));
+    }
+    return ClusterStatus.summarize(answers).criticalSites();
   }
 
   private static boolean isHealthy(ServerStatus status) {

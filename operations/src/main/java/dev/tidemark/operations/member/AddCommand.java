@@ -2,6 +2,7 @@ package dev.tidemark.operations.member;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +47,12 @@ final class AddCommand extends OnlineCommand {
           "The running cluster's directory, from 'init', 'restore', 'convert' or 'recover'.")
   private Path directory;
 
+  @Option(
+      names = "--server-site",
+      paramLabel = "NAME",
+      description = "The site in which the new server runs. Default: none.")
+  private String site = "";
+
   @Override
   String execute(ClusterView view) throws IOException, InterruptedException {
     ClusterDirectory layout = new ClusterDirectory(directory);
@@ -75,7 +81,7 @@ final class AddCommand extends OnlineCommand {
     if (certificates != null) {
       new CertificateAuthority(layout.getAuthorityDirectory()).checkIsTrustedBy(certificates);
     }
-    UUID clusterId = fetchClusterId();
+    Identity running = fetchClusterIdentity();
     // The lock keeps concurrent commands from choosing one ID.
     try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
       // IDs are not reused: a removed server that still runs must not pass for the new one.
@@ -88,8 +94,7 @@ final class AddCommand extends OnlineCommand {
       Member member = createMember(memberId);
       MemberChange change = new MemberChange(member, List.of());
       change.checkAllowed(view.getMembers());
-      layout.createJoiningServer(
-          view.primary().databaseId(), clusterId, member, change.applyTo(view.getMembers()));
+      layout.createJoiningServer(running, member, site, change.applyTo(view.getMembers()));
       return member;
     }
   }

@@ -2,6 +2,7 @@ package dev.tidemark.operations.member;
 
 import dev.tidemark.base.Units;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +94,8 @@ abstract class OnlineCommand implements Callable<Integer> {
     return connection.getCertificates();
   }
 
-  final UUID fetchClusterId() {
-    return Objects.requireNonNull(connection.chooseClusterId());
+  final Identity fetchClusterIdentity() {
+    return Objects.requireNonNull(connection.findClusterIdentity());
   }
 
   /** Makes {@code change}, and returns once it is complete. */

@@ -4,12 +4,14 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.config.CertificateAuthority;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.config.SupersededServers;
 import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.server.directory.InPlaceRecovery;
 import dev.tidemark.server.directory.NewClusterOptions;
+import dev.tidemark.server.directory.SurvivorRecovery;
 import dev.tidemark.server.status.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,14 +29,18 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "After the permanent loss of a majority, or damage to a standalone server's log, make a new cluster of one stopped server's data. May lose saved commits.")
+        "After the permanent loss of a majority, or damage to a standalone server's log, make a new cluster of stopped servers' data. May lose saved commits.")
 // Picocli sets the fields.
 @SuppressWarnings("NullAway.Init")
 final class RecoverCommand extends OfflineCommand {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoverCommand.class);
+  private static final String SECOND_CLUSTER_RISK =
+      " The other servers must stay down until this command ends. If they are only unreachable, they remain a second cluster until the new one reaches and retires them.";
   private static final String RISK =
       "Saved commits that this server had not received, or that follow damage in its log or a write of a damaged map node, are lost."
-          + " The other servers must stay down until this command ends. If they are only unreachable, they remain a second cluster until the new one reaches and retires them.";
+          + SECOND_CLUSTER_RISK;
+  private static final String SURVIVORS_RISK =
+      " Saved commits that no survivor had received are lost." + SECOND_CLUSTER_RISK;
 
   @Mixin private DataLossOption dataLoss;
   @Mixin private NewClusterOptions cluster;
@@ -44,7 +50,7 @@ final class RecoverCommand extends OfflineCommand {
       names = "--directory",
       paramLabel = "DIRECTORY",
       description =
-          "Where to create the cluster of --servers. Without it, this server becomes standalone.")
+          "Where to create the cluster of --servers from this server's data. Without it, the survivors in --servers keep their stores, and each runs this command. Without both, this server becomes standalone.")
   private @Nullable Path targetDirectory;
 
   @Override
@@ -59,6 +65,9 @@ final class RecoverCommand extends OfflineCommand {
 
   @Override
   String execute(ServerConfig config, DataDirectory directory) throws IOException {
+    if (targetDirectory == null && cluster.hasServers()) {
+      return recoverSurvivor(config, directory);
+    }
     if (targetDirectory == null ? cluster.hasOptions() : !cluster.hasServers()) {
       throw new CommandException(
           ExitCode.USAGE, "A cluster in a new directory needs both --directory and --servers");
@@ -69,20 +78,45 @@ final class RecoverCommand extends OfflineCommand {
       return createSuccessor(config, directory, lostMembers, () -> {});
     }
     if (!directory.hasInterruptedRecovery()) {
-      try (OfflineLog log = directory.openOfflineLog(config)) {
-        List<Member> members = log.getMembers().isEmpty() ? config.getMembers() : log.getMembers();
-        discardedVoters.checkRemainingVoters(members, Set.of(config.getSelf().id()));
-      }
+      checkRemainingVoters(config, directory, Set.of(config.getSelf().id()));
     }
     checkAuthority(config);
+    try (MarkerExpiryWait wait = startExpiryWait(config, lostMembers)) {
+      return createSuccessor(config, directory, lostMembers, wait::waitForExpiry);
+    }
+  }
+
+  private String recoverSurvivor(ServerConfig config, DataDirectory directory) throws IOException {
+    SurvivorRecovery recovery = new SurvivorRecovery(getConfigFile(), directory);
+    SurvivorSteps steps = new SurvivorSteps(getConfigFile(), directory, cluster);
+    if (!recovery.isCommitted()) {
+      List<Member> formerMembers = steps.listFormerMembers(config);
+      SurvivingVoters voters =
+          SurvivingVoters.selectVoters(cluster.createMembers(), formerMembers, config.getSelf());
+      CertificateAuthority authority = steps.findAuthority(config, voters);
+      dataLoss.checkAccepted(voters.describeMembers() + SURVIVORS_RISK, config, directory);
+      checkRemainingVoters(config, directory, voters.listSurvivorIds());
+      try (MarkerExpiryWait wait = startExpiryWait(config, formerMembers)) {
+        recovery.commitFork(voters.members(), formerMembers, authority, wait::waitForExpiry);
+      }
+    }
+    return steps.describeResult(recovery.installFork());
+  }
+
+  private void checkRemainingVoters(
+      ServerConfig config, DataDirectory directory, Set<Integer> recoveredIds) throws IOException {
+    try (OfflineLog log = directory.openOfflineLog(config)) {
+      List<Member> members = log.getMembers().isEmpty() ? config.getMembers() : log.getMembers();
+      discardedVoters.checkRemainingVoters(members, recoveredIds);
+    }
+  }
+
+  private MarkerExpiryWait startExpiryWait(ServerConfig config, List<Member> members) {
     Duration expiry = config.get(Settings.MARKER_EXPIRY);
     LOGGER.info(
         "Checking for {} s that the other members stay down, so that their disk markers expire",
         expiry.toSeconds());
-    try (MarkerExpiryWait wait =
-        new MarkerExpiryWait(expiry, () -> checkPeers(config, lostMembers))) {
-      return createSuccessor(config, directory, lostMembers, wait::waitForExpiry);
-    }
+    return new MarkerExpiryWait(expiry, () -> checkPeers(config, members));
   }
 
   /** The superseded servers accept the successor's request to retire only from their authority. */

@@ -62,6 +62,11 @@ public final class OfflineLog implements AutoCloseable {
     return log.getStateFile().getDiskStatus() == DiskStatus.JOINING;
   }
 
+  /** Returns the last intact entry, committed or not. */
+  public LogPosition getLastPosition() {
+    return new LogPosition(inspection.lastPoint().term(), inspection.lastPoint().index());
+  }
+
   /** Returns the last intact membership, committed or not; empty if the log has none. */
   public List<Member> getMembers() {
     return inspection.lastPoint().members();

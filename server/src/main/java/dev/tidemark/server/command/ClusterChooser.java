@@ -2,6 +2,7 @@ package dev.tidemark.server.command;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.transport.Connector;
 import dev.tidemark.transport.discovery.ClusterSurvey;
 import dev.tidemark.transport.discovery.ClusterTally;
@@ -17,23 +18,38 @@ final class ClusterChooser {
   /** Matches no cluster, so only a server that has no data yet accepts it. */
   private static final UUID NO_CLUSTER_ID = new UUID(0, 0);
 
-  private @Nullable UUID clusterId;
+  private @Nullable Identity chosen;
   private volatile long surveyCount;
 
   /** Returns the cluster ID for a control connection, or null if any server will do. */
   @Nullable UUID chooseClusterId(ConnectionOptions options) {
+    Identity server = chooseCluster(options);
+    if (server != null) {
+      return server.cluster().clusterId();
+    }
+    return options.getServers().size() == 1 ? null : NO_CLUSTER_ID;
+  }
+
+  /** Returns the answer of one server of the chosen cluster, or null if no server answers. */
+  @Nullable Identity chooseCluster(ConnectionOptions options) {
     long earlierSurveyCount = surveyCount;
     synchronized (this) {
       // Callers that waited for a survey share its result, also if no server answered.
-      if (clusterId == null && surveyCount == earlierSurveyCount) {
-        switch (runSurvey(options).chooseCluster()) {
-          case ClusterTally.Chosen(ClusterIdentity cluster) -> clusterId = cluster.clusterId();
+      if (chosen == null && surveyCount == earlierSurveyCount) {
+        ClusterTally tally = runSurvey(options);
+        switch (tally.chooseCluster()) {
+          case ClusterTally.Chosen(ClusterIdentity cluster) ->
+              chosen =
+                  tally.getAnswers().values().stream()
+                      .filter(answer -> answer.cluster().equals(cluster))
+                      .findFirst()
+                      .orElseThrow();
           case ClusterTally.Rejected(String reason) ->
               throw new CommandException(ExitCode.UNAVAILABLE, "--servers: " + reason);
           case ClusterTally.Unanswered _ -> surveyCount = earlierSurveyCount + 1;
         }
       }
-      return clusterId != null || options.getServers().size() == 1 ? clusterId : NO_CLUSTER_ID;
+      return chosen;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.server.command;
 
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.protocol.SiteNames;
 import dev.tidemark.transport.ServerList;
 import dev.tidemark.transport.control.ControlClient;
@@ -90,6 +91,11 @@ public final class ConnectionOptions {
   /** Returns the cluster to which {@link #connect(String)} binds. */
   public @Nullable UUID chooseClusterId() {
     return chooser.chooseClusterId(this);
+  }
+
+  /** Returns how a server of that cluster describes it, or null if no server answers. */
+  public @Nullable Identity findClusterIdentity() {
+    return chooser.chooseCluster(this);
   }
 
   /** Opens a control connection to a server of the given cluster. */

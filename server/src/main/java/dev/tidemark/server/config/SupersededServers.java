@@ -38,6 +38,12 @@ public record SupersededServers(List<RetiredServer> servers) {
     return new SupersededServers(Stream.concat(servers.stream(), added).distinct().toList());
   }
 
+  /** Returns these servers without those of the cluster {@code clusterId}. */
+  public SupersededServers removeCluster(UUID clusterId) {
+    return new SupersededServers(
+        servers.stream().filter(server -> !server.clusterId().equals(clusterId)).toList());
+  }
+
   public boolean containsCluster(UUID clusterId) {
     return servers.stream().anyMatch(server -> server.clusterId().equals(clusterId));
   }

@@ -3,6 +3,7 @@ package dev.tidemark.server.directory;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
@@ -13,6 +14,8 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Setting;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.server.config.SupersededServers;
+import dev.tidemark.server.state.ClusterFork;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
@@ -189,7 +192,7 @@ public record ClusterDirectory(Path path) {
       ServerConfig config = entry.getKey();
       PrivateFiles.createDirectory(getServerDirectory(config.getSelf().id()));
       if (tls) {
-        issueServerCertificate(config.getSelf());
+        issueServerCertificate(new CertificateAuthority(getAuthorityDirectory()), config.getSelf());
       }
       if (Files.exists(restored.path())) {
         copyRestoredState(config);
@@ -202,40 +205,68 @@ public record ClusterDirectory(Path path) {
   }
 
   /**
-   * Creates the directory of a server that joins a running cluster, with an empty data directory
-   * and the settings of the first server here, apart from its paths and listen addresses.
+   * Creates the directory of a server that joins the cluster of {@code running}, with the shared
+   * settings of the first server here.
    */
   public void createJoiningServer(
-      UUID databaseId, UUID clusterId, Member member, List<Member> members) throws IOException {
+      Identity running, Member member, String site, List<Member> members) throws IOException {
     Path templateFile = getConfigFile(listMemberIds().stream().findFirst().orElse(0));
     ServerConfig template = ServerConfig.read(templateFile, Map.of());
+    UUID databaseId = running.cluster().databaseId();
+    UUID clusterId = running.cluster().clusterId();
     if (!template.get(Settings.DATABASE_ID).equals(databaseId)) {
       throw new CommandException(
           ExitCode.USAGE, path + " does not belong to the running database " + databaseId);
     }
-    if (!template.getClusterId().equals(clusterId)) {
+    Map<String, String> settings = new TreeMap<>(ConfigFile.read(templateFile).settings());
+    // A recovery in place creates no cluster directory, so its ancestor's remains in use.
+    if (ClusterFork.isForkId(clusterId) && running.hasRetired(template.getClusterId())) {
+      settings.put(Settings.CLUSTER_ID.name(), clusterId.toString());
+      new SupersededServers(running.retiredServers()).writeSetting(settings::put);
+    } else if (!template.getClusterId().equals(clusterId)) {
       throw new CommandException(
           ExitCode.USAGE,
           "%s belongs to the cluster %s, not to the running cluster %s; use the directory of the last restore, conversion or recovery"
               .formatted(path, template.getClusterId(), clusterId));
     }
-    Map<String, String> settings = readSharedSettings(templateFile);
+    settings.compute(Settings.SITE.name(), (_, _) -> site.isEmpty() ? null : site);
     boolean tls = template.findCertificateDirectory().isPresent();
-    ConfigFile file = createConfigFile(Map.of(), member, members, tls, settings);
+    createEmptyServer(
+        settings, member, members, tls ? new CertificateAuthority(getAuthorityDirectory()) : null);
+  }
+
+  /**
+   * Creates a server with an empty data directory, and with the settings of another server apart
+   * from its paths and listen addresses. It uses TLS if there is an {@code authority}.
+   */
+  void createEmptyServer(
+      Map<String, String> templateSettings,
+      Member member,
+      List<Member> members,
+      @Nullable CertificateAuthority authority)
+      throws IOException {
+    ConfigFile file =
+        createConfigFile(
+            Map.of(), member, members, authority != null, selectSharedSettings(templateSettings));
     ServerConfig config = new ServerConfig(getConfigFile(member.id()), file, Map.of());
     PrivateFiles.createDirectory(getServerDirectory(member.id()));
-    if (tls) {
-      issueServerCertificate(member);
+    if (authority != null) {
+      issueServerCertificate(authority, member);
     }
     PrivateFiles.createDirectory(config.getDataDirectory());
     PrivateFiles.writeText(getConfigFile(member.id()), file.formatToml());
   }
 
-  /**
-   * Returns the settings in {@code configFile} apart from its member, paths and listen addresses.
-   */
+  /** Returns the settings in {@code configFile} that also suit a server in another site. */
   static Map<String, String> readSharedSettings(Path configFile) {
-    Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
+    Map<String, String> settings = selectSharedSettings(ConfigFile.read(configFile).settings());
+    settings.remove(Settings.SITE.name());
+    return settings;
+  }
+
+  /** Returns a server's settings apart from its member, paths and listen addresses. */
+  private static Map<String, String> selectSharedSettings(Map<String, String> serverSettings) {
+    Map<String, String> settings = new TreeMap<>(serverSettings);
     Stream.of(
             Settings.MEMBER_ID,
             Settings.DATA_DIRECTORY,
@@ -308,20 +339,20 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  private void issueServerCertificate(Member member) throws IOException {
+  private void issueServerCertificate(CertificateAuthority authority, Member member)
+      throws IOException {
     List<String> hosts =
         List.of(
             Addresses.parse(member.clientAddress()).getHostString(),
             Addresses.parse(member.peerAddress()).getHostString(),
             "localhost",
             "127.0.0.1");
-    new CertificateAuthority(getAuthorityDirectory())
-        .issueCertificate(
-            getServerDirectory(member.id()).resolve(CERTIFICATES),
-            Role.SERVER,
-            "server-" + member.id(),
-            hosts,
-            getDefaultExpiry());
+    authority.issueCertificate(
+        getServerDirectory(member.id()).resolve(CERTIFICATES),
+        Role.SERVER,
+        "server-" + member.id(),
+        hosts,
+        getDefaultExpiry());
   }
 
   private static Instant getDefaultExpiry() {

@@ -210,6 +210,13 @@ public final class DataDirectory implements AutoCloseable {
     saveIdentity(identity.withRetirement(reason));
   }
 
+  /** Ends the retirement of a directory whose log now belongs to the cluster of {@code config}. */
+  synchronized void assignToCluster(ServerConfig config) throws IOException {
+    saveIdentity(
+        DirectoryIdentity.create(config, ClusterKind.forFoundingMembers(config.getMembers()))
+            .withFormatLevel(identity.formatLevel()));
+  }
+
   /** Retires this directory if {@code failure} says that its member was removed. */
   public void recordRemoval(Throwable failure) {
     if (failure instanceof MemberRemovedException) {
@@ -256,11 +263,14 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   void checkNoInterruptedRecovery() {
+    if (SurvivorRecovery.INTERRUPTION_REASON.equals(identity.retirementReason())) {
+      identity.checkNotRetired(path);
+    }
     if (hasInterruptedRecovery()) {
       // The log or the state may already be in recovered/.
       throw new CommandException(
           ExitCode.USAGE,
-          "A recovery of %s was interrupted. Complete it first: run 'tidemark member recover --accept-data-loss' without --directory"
+          "A recovery of %s was interrupted. Complete it first: run 'tidemark member recover --accept-data-loss' without --directory and --servers"
               .formatted(path));
     }
   }

@@ -39,6 +39,13 @@ public final class NewClusterOptions {
   private @Nullable String servers;
 
   @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The site of each of --servers, in their order. Default: none.")
+  private List<String> sites = List.of();
+
+  @Option(
       names = "--tls",
       description =
           "Issue certificates also for a cluster on loopback. Any other gets them by default.")
@@ -86,7 +93,15 @@ public final class NewClusterOptions {
         members,
         tls || !(loopback || insecure),
         findAuthority().orElse(null),
-        _ -> settings);
+        member -> selectSettings(member.id()));
+  }
+
+  private Map<String, String> selectSettings(int memberId) {
+    Map<String, String> values = new LinkedHashMap<>(settings);
+    if (!sites.isEmpty()) {
+      values.put(Settings.SITE.name(), sites.get(memberId));
+    }
+    return values;
   }
 
   /** Takes over the tuning and the use of TLS from {@code configFile}, unless an option differs. */
@@ -124,7 +139,12 @@ public final class NewClusterOptions {
 
   /** Returns whether any of these options was given. */
   public boolean hasOptions() {
-    return hasServers() || hasAuthority() || tls || insecure || !settings.isEmpty();
+    return hasServers() || hasAuthority() || hasSettings();
+  }
+
+  /** Returns whether an option other than {@code --servers} and {@code --authority} was given. */
+  public boolean hasSettings() {
+    return tls || insecure || !sites.isEmpty() || !settings.isEmpty();
   }
 
   public boolean hasAuthority() {
@@ -175,6 +195,12 @@ public final class NewClusterOptions {
       throw new CommandException(ExitCode.USAGE, "--servers: " + invalid.getMessage(), invalid);
     }
     checkVoterCount(members.size());
+    if (!sites.isEmpty() && sites.size() != members.size()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--sites: expected one name for each of the %s servers, not %s"
+              .formatted(members.size(), sites));
+    }
     return members;
   }
 }

@@ -32,6 +32,10 @@ public final class ClusterFork {
     return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
   }
 
+  public static boolean isForkId(UUID clusterId) {
+    return clusterId.version() == NAME_BASED_VERSION;
+  }
+
   /**
    * Returns whether {@code log} belongs to a fork that {@code state} has not reached. A cluster
    * that release 0.1 restored also has two different IDs, for good.
@@ -39,7 +43,7 @@ public final class ClusterFork {
   public static boolean isPending(ReplicatedLog log, ReplicatedState state) {
     UUID clusterId = log.findClusterId();
     return clusterId != null
-        && clusterId.version() == NAME_BASED_VERSION
+        && isForkId(clusterId)
         && !clusterId.equals(state.identity.clusterId());
   }
 

@@ -79,6 +79,8 @@ public enum Coverage {
   REMOVED_SERVER_STOPPED,
   RESTORE,
   FORCED_RECOVERY,
+  /** Survivors at different positions continued their stores in a new cluster. */
+  RECOVERY_IN_PLACE,
   SICK_SERVER,
   DEGRADED_SERVER,
   STORE_MAINTENANCE,

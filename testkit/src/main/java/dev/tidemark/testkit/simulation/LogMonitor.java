@@ -35,8 +35,8 @@ final class LogMonitor {
     return applied != null && applied.term() == position.term();
   }
 
-  /** Forgets the entries, when another history begins. */
-  void clearEntries() {
-    entriesByIndex.clear();
+  /** Forgets the entries after {@code index}, where another history begins. */
+  void clearEntriesAfter(long index) {
+    entriesByIndex.tailMap(index, false).clear();
   }
 }

@@ -4,14 +4,18 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.state.ClusterFork;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.testkit.simulation.SimulatedServer.Installation;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +76,14 @@ final class SimulatedCluster {
     }
   }
 
+  private List<Member> listFounders() {
+    return IntStream.range(0, simulator.scenario.serverCount())
+        .mapToObj(id -> new Member(id, servers.get(id).name, servers.get(id).name, true))
+        .toList();
+  }
+
   private void installFounders(StoredState state) {
-    List<Member> members =
-        IntStream.range(0, simulator.scenario.serverCount())
-            .mapToObj(id -> new Member(id, servers.get(id).name, servers.get(id).name, true))
-            .toList();
+    List<Member> members = listFounders();
     ClusterKind kind = ClusterKind.forFoundingMembers(members);
     for (Member member : members) {
       servers
@@ -170,14 +177,17 @@ final class SimulatedCluster {
       // The rollback of a virtual machine turns its clock back too, so TIDs repeat.
       server.jumpWallClock(-simulator.getNanos() / 1000);
     }
+    if (!standalone && simulator.random.isHit(0.5) && recoverInPlace()) {
+      return;
+    }
     SimulatedServer.Backup source = backup;
     if (standalone && (source == null || simulator.random.isHit(0.1))) {
-      forkHistory("another database", TrueHistory.UNRELATED);
+      forkHistory("another database", TrueHistory.UNRELATED, 0);
       databaseId = createId();
       clusterId = databaseId;
       installFounders(StoredState.createEmpty(simulator, databaseId));
     } else if (standalone && source != null && simulator.random.isHit(0.7)) {
-      forkHistory("a rollback", source.state().getLastTid());
+      forkHistory("a rollback", source.state().getLastTid(), 0);
       server.getDisk().restoreImage(source.image());
       // With its marker, the server would refuse to start.
       server.getDisk().clearMarker();
@@ -189,10 +199,56 @@ final class SimulatedCluster {
     }
   }
 
+  /** Forks the logs of a majority, and empties the other servers. Returns false if it cannot. */
+  private boolean recoverInPlace() {
+    Map<Integer, SimulatedServer.Survivor> survivors = new TreeMap<>();
+    for (int id = 0; id < servers.size(); id++) {
+      SimulatedServer.Survivor survivor = servers.get(id).chooseSurvivor();
+      if (survivor != null) {
+        survivors.put(id, survivor);
+      }
+    }
+    if (2 * survivors.size() <= servers.size()) {
+      return false;
+    }
+    ReplicatedState elected =
+        Collections.max(
+                survivors.values(),
+                Comparator.comparingLong(
+                        (SimulatedServer.Survivor each) -> each.lastPosition().term())
+                    .thenComparingLong(each -> each.lastPosition().index()))
+            .state();
+    // A deposed primary's log can win. A survivor whose state contradicts it stops, as it must.
+    if (survivors.values().stream()
+        .anyMatch(each -> each.state().getLastTid() > elected.getLastTid())) {
+      return false;
+    }
+    simulator.count(Coverage.RECOVERY_IN_PLACE);
+    simulator.clockMonitor.recordRestore();
+    forkHistory("a recovery in place", elected.getLastTid(), elected.getPosition().index());
+    List<Member> members = listFounders();
+    clusterId = ClusterFork.deriveClusterId(clusterId, members);
+    for (Member member : members) {
+      Installation installation =
+          new Installation(clusterId, ClusterKind.REPLICATED, member.id(), members);
+      SimulatedServer.Survivor survivor = survivors.get(member.id());
+      if (survivor == null) {
+        servers
+            .get(member.id())
+            .install(installation, StoredState.createEmpty(simulator, databaseId), false);
+        // It counts toward the minority of disks that faults may destroy.
+        servers.get(member.id()).loseData(DataLoss.EMPTY_DISK);
+      } else {
+        servers.get(member.id()).installFork(installation, survivor);
+      }
+    }
+    return true;
+  }
+
   private void startNewCluster(Coverage cause, SimulatedServer.Backup source) {
     simulator.count(cause);
     simulator.clockMonitor.recordRestore();
-    forkHistory(cause.toString(), source.state().getLastTid());
+    forkHistory(cause.toString(), source.state().getLastTid(), 0);
     installFounders(
         source.image().state().createFirstState(createSuccessor(source.state(), RESTORE_TID)));
   }
@@ -203,11 +259,11 @@ final class SimulatedCluster {
     return state.createSuccessor(DataEnd.createFromState(state, now), clusterId, now);
   }
 
-  private void forkHistory(String cause, long lastKeptTid) {
+  private void forkHistory(String cause, long lastKeptTid, long lastKeptIndex) {
     simulator.trace(() -> cause + " replaces the history after TID " + lastKeptTid);
     historyChanged = true;
     history = history.fork(lastKeptTid);
-    logMonitor.clearEntries();
+    logMonitor.clearEntriesAfter(lastKeptIndex);
     knownOids.retainAll(List.of(0L));
     history.getOids().stream().filter(oid -> oid != 0).forEach(knownOids::add);
   }

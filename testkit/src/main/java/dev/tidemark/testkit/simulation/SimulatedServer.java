@@ -1,9 +1,12 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.replication.ClusterKind;
+import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.MemberRemovedException;
+import dev.tidemark.replication.microraft.OfflineLog;
+import dev.tidemark.replication.microraft.store.LogEnvironment;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.state.ReplicatedState;
 import java.io.IOException;
@@ -25,6 +28,9 @@ final class SimulatedServer {
 
   /** An image of the disk together with the state that its server had reached. */
   record Backup(ServerDisk.Image image, ReplicatedState state) {}
+
+  /** A disk, the end of its log, and the state after those of its entries that were committed. */
+  record Survivor(ServerDisk.Image image, LogPosition lastPosition, ReplicatedState state) {}
 
   /** A member's configuration, which no disk fault affects. */
   record Installation(UUID clusterId, ClusterKind kind, int memberId, List<Member> members) {}
@@ -279,6 +285,66 @@ final class SimulatedServer {
           disk.explainsFailure(e), () -> "The recovery of " + name + " failed with " + e);
       return null;
     }
+  }
+
+  /**
+   * Returns the stopped server's disk or one of its earlier images, which stands for a replica that
+   * lags. Changes neither. Returns null if the log is empty or the state is ahead of it.
+   */
+  @Nullable Survivor chooseSurvivor() {
+    ServerDisk.Image image =
+        images.isEmpty() || simulator.random.isHit(0.3)
+            ? disk.takeImage()
+            : simulator.random.choose(images);
+    ServerDisk original = disk;
+    disk = copyImage(image);
+    try {
+      LogPosition lastPosition;
+      try (OfflineLog log = openOfflineLog(disk, createLogSettings())) {
+        if (log.isJoining() || !log.isComplete()) {
+          return null;
+        }
+        lastPosition = log.getLastPosition();
+      }
+      Backup replayed = recoverFromFiles();
+      return replayed == null
+              || replayed.state().getLastTid() < disk.getState().getChangeLog().getLastTid()
+          ? null
+          : new Survivor(image, lastPosition, replayed.state());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
+      disk = original;
+    }
+  }
+
+  /** Does what {@code member recover} does in place, on the disk of {@code survivor}. */
+  void installFork(Installation member, Survivor survivor) {
+    try (OfflineLog log = openOfflineLog(copyImage(survivor.image()), createLogSettings())) {
+      install(member, survivor.image().state().createCopy(), false);
+      log.writeFork(createLogSettings(), createOfflineEnvironment(disk));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private ServerDisk copyImage(ServerDisk.Image image) {
+    ServerDisk copy = new ServerDisk(simulator, image.state());
+    copy.restoreImage(image);
+    return copy;
+  }
+
+  private OfflineLog openOfflineLog(ServerDisk source, LogSettings settings) throws IOException {
+    return new OfflineLog(
+        settings,
+        createOfflineEnvironment(source),
+        source.getState().readCheckpoint().getPosition());
+  }
+
+  private LogEnvironment createOfflineEnvironment(ServerDisk target) {
+    SimulatedProcess process = new SimulatedProcess(simulator, name);
+    process.kill();
+    return target.createLogEnvironment(process, this::readWallClock);
   }
 
   ServerDisk getDisk() {
