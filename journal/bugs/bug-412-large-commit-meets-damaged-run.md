@@ -12,4 +12,6 @@ install it, so nothing has read the block before the commit is logged. The same 
 writing without reading is the purpose of runs. Skipping the merge would give other OIDs than on a server with an intact copy. A logged commit that changes a tree's
 damaged node has the same effect and remedy. It takes the loss of every copy of one block.
 
+**Test.** Expected failure: `RunMapTest.largeWriteIsRefusedOrAppliedWhenItStartsAndInstallsAMergeOfADamagedBlock`.
+
 With 241 objects of a word index damaged in both copies, `index rebuild` made the collection writable again, and `gc` deleted the damaged map.

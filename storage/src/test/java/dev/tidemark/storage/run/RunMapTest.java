@@ -6,6 +6,7 @@ import static dev.tidemark.storage.run.RunMapFixture.createPut;
 import static dev.tidemark.storage.run.RunMapFixture.createRemoval;
 import static dev.tidemark.storage.run.RunMapFixture.createTerm;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Compression;
@@ -13,6 +14,7 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyCursor;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
@@ -178,6 +180,27 @@ final class RunMapTest {
   }
 
   @Test
+  @ExpectedFailure(bug = 412, message = "a write whose vote has passed is applied")
+  void largeWriteIsRefusedOrAppliedWhenItStartsAndInstallsAMergeOfADamagedBlock() {
+    int member = damageFirstRun();
+    List<Operation> operations =
+        IntStream.range(member, member + 1000)
+            .boxed()
+            .flatMap(each -> listOperations(each, true).stream())
+            .toList();
+    try {
+      map.runs.readRequiredObjects(
+          ROOT_OID, map.lastTid, map.createWrite(MapWrite.Action.UPDATE, operations));
+    } catch (DamagedRecordException _) {
+      return; // A refusal is correct.
+    }
+
+    assertThatCode(() -> map.update(operations))
+        .as("a write whose vote has passed is applied")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void onlyAForcedRecoverySkipsAMergeAndItLosesNoEntry() {
     int member = damageMergeInput();
     assertThatThrownBy(() -> addMembers(member, member + 100))
@@ -279,15 +302,21 @@ final class RunMapTest {
    * Damages a block of the top node, and writes until a merge meets it. Returns the next member.
    */
   private int damageMergeInput() {
+    int member = damageFirstRun();
+    for (; map.runs.isKnownWritable(ROOT_OID) && member < 1000; member++) {
+      addMembers(member, member + 1);
+    }
+    return member;
+  }
+
+  /** Returns the next member. */
+  private int damageFirstRun() {
     int member = 0;
     for (; map.readRoot().top().runs().isEmpty(); member++) {
       addMembers(member, member + 1);
     }
     map.damagedOids.add(
         map.createReader().readIndex(map.readRoot().top().runs().getFirst()).blockOids()[0]);
-    for (; map.runs.isKnownWritable(ROOT_OID) && member < 1000; member++) {
-      addMembers(member, member + 1);
-    }
     return member;
   }
 
