@@ -3,11 +3,12 @@ package dev.tidemark.storage.segment;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored form of an index page: a chain of chunks, each with the entries that one checkpoint
+ * The stored form of an index page: a chain of chunks, each with the entries that some checkpoints
  * changed. The oldest chunk is an image of the page. Integers are little-endian.
  *
  * <pre>
@@ -68,10 +69,20 @@ final class IndexChunk {
   }
 
   static void applyChunk(MemorySegment chunk, MemorySegment entries) {
+    applyChunk(chunk, entries, null);
+  }
+
+  /** Also adds the chunk's slots to {@code slots}, unless that is null. */
+  static void applyChunk(MemorySegment chunk, MemorySegment entries, @Nullable BitSet slots) {
     ByteBuffer buffer = chunk.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN).position(HEADER_BYTES);
     while (buffer.hasRemaining()) {
-      long targetOffset = (long) buffer.getInt() * IndexPage.ENTRY_BYTES;
-      int length = buffer.getInt() * IndexPage.ENTRY_BYTES;
+      int firstSlot = buffer.getInt();
+      int entryCount = buffer.getInt();
+      if (slots != null) {
+        slots.set(firstSlot, firstSlot + entryCount);
+      }
+      long targetOffset = (long) firstSlot * IndexPage.ENTRY_BYTES;
+      int length = entryCount * IndexPage.ENTRY_BYTES;
       MemorySegment.copy(chunk, buffer.position(), entries, targetOffset, length);
       buffer.position(buffer.position() + length);
     }

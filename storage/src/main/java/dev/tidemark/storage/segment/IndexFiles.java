@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The immutable files of {@link IndexChunk}s, one per checkpoint. Each has a mirror, which supplies
- * its damaged chunks. Any thread reads pages; the store's checkpoint lock guards the rest.
+ * The immutable files of {@link IndexChunk}s. Each has a mirror, which supplies its damaged chunks.
+ * Any thread reads pages; the store's checkpoint lock guards the rest.
  */
 final class IndexFiles implements AutoCloseable {
   static final String SUFFIX = ".index";
@@ -41,6 +42,7 @@ final class IndexFiles implements AutoCloseable {
   private final StoreEnvironment environment;
   private final Path directory;
   private final NavigableMap<Long, Long> sizesByFileId = new ConcurrentSkipListMap<>();
+  private final List<Long> obsoleteFileIds = new ArrayList<>();
   private final Map<Path, StoreFile> openFiles = new ConcurrentHashMap<>();
 
   /** The pages that {@link #scrubPage} has yet to check, because a pass or a read asked for it. */
@@ -84,15 +86,36 @@ final class IndexFiles implements AutoCloseable {
   MemorySegment readPage(IndexPage.State state, Supplier<MemorySegment> allocator) {
     try (Arena arena = Arena.ofConfined()) {
       List<MemorySegment> chunks = new ArrayList<>();
-      for (Pointer pointer = state.head(); !pointer.equals(Pointer.NONE); ) {
-        MemorySegment chunk = arena.allocate(pointer.length());
-        pointer = readChunk(pointer, state.number(), chunk, () -> requestScrub(state.number()));
-        chunks.add(chunk);
-      }
+      var _ = readChunks(state, 0, arena, chunks);
       MemorySegment entries = allocator.get();
       chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries));
       return entries;
     }
+  }
+
+  /**
+   * Applies the page's chunks in the files from {@code firstFileId} on to {@code entries}, and adds
+   * their slots to {@code slots}. Returns the rest of the chain.
+   */
+  Pointer readNewestChunks(
+      IndexPage.State state, long firstFileId, MemorySegment entries, BitSet slots) {
+    try (Arena arena = Arena.ofConfined()) {
+      List<MemorySegment> chunks = new ArrayList<>();
+      Pointer rest = readChunks(state, firstFileId, arena, chunks);
+      chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries, slots));
+      return rest;
+    }
+  }
+
+  private Pointer readChunks(
+      IndexPage.State state, long firstFileId, Arena arena, List<MemorySegment> chunks) {
+    Pointer pointer = state.head();
+    while (!pointer.equals(Pointer.NONE) && pointer.fileId() >= firstFileId) {
+      MemorySegment chunk = arena.allocate(pointer.length());
+      pointer = readChunk(pointer, state.number(), chunk, () -> requestScrub(state.number()));
+      chunks.add(chunk);
+    }
+    return pointer;
   }
 
   /** Fills {@code chunk} from the first intact copy, and returns its predecessor. */
@@ -188,10 +211,23 @@ final class IndexFiles implements AutoCloseable {
     }
   }
 
-  /** Deletes the files below {@code fileId}, to which no page may point. */
+  /**
+   * Adds a file that replaces those from {@code firstMergedId} on. They stay until {@link
+   * #deleteFilesBefore}.
+   */
+  void addFile(long fileId, long sizeBytes, long firstMergedId) {
+    Map<Long, Long> mergedFiles = sizesByFileId.tailMap(firstMergedId);
+    obsoleteFileIds.addAll(mergedFiles.keySet());
+    mergedFiles.clear();
+    sizesByFileId.put(fileId, sizeBytes);
+  }
+
+  /** Deletes the merged files and those below {@code fileId}, to which no page may point. */
   void deleteFilesBefore(long fileId) throws IOException {
-    for (long obsoleteId : List.copyOf(sizesByFileId.headMap(fileId).keySet())) {
-      sizesByFileId.remove(obsoleteId);
+    obsoleteFileIds.addAll(sizesByFileId.headMap(fileId).keySet());
+    sizesByFileId.headMap(fileId).clear();
+    while (!obsoleteFileIds.isEmpty()) {
+      long obsoleteId = obsoleteFileIds.removeLast();
       for (Path path : listCopies(obsoleteId)) {
         StoreFile file = openFiles.remove(path);
         if (file != null) {

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads take no lock. The store's write lock guards changes, and the monitor guards loading
  * against a checkpoint that replaces the stored chain.
  */
-final class IndexPage {
+sealed class IndexPage permits ChainPage {
   static final int SLOT_BITS = 17;
   static final int SLOT_COUNT = 1 << SLOT_BITS;
   static final int TID_BITS = 59;
   static final int ENTRY_BYTES = 16;
   static final int PAGE_BYTES = SLOT_COUNT * ENTRY_BYTES;
   static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int MEMORY_PAGE_BYTES = 4096;
   private static final VarHandle WORDS = WORD.varHandle();
 
   /**
@@ -75,7 +77,11 @@ final class IndexPage {
     return entries != null;
   }
 
-  MemorySegment getEntries() {
+  void loadPage() {
+    var _ = getEntries();
+  }
+
+  private MemorySegment getEntries() {
     MemorySegment loaded = entries;
     return loaded != null ? loaded : loadEntries();
   }
@@ -83,16 +89,29 @@ final class IndexPage {
   private synchronized MemorySegment loadEntries() {
     MemorySegment loaded = entries;
     if (loaded == null) {
-      Invariant.check(!closed, "the store is open");
-      loaded = files.readPage(storedState, () -> Libc.mapMemory(PAGE_BYTES, dense, arena));
+      loaded = readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, dense, arena));
       entries = loaded;
     }
     return loaded;
   }
 
+  /** Reads the page as of the last checkpoint into zeroed memory from {@code allocator}. */
+  final synchronized MemorySegment readStoredEntries(Supplier<MemorySegment> allocator) {
+    Invariant.check(!closed, "the store is open");
+    return files.readPage(storedState, allocator);
+  }
+
   /** Waits for a running load, after which the index files may be closed. */
-  synchronized void disableLoading() {
+  synchronized void closePage() {
     closed = true;
+  }
+
+  /** Returns an upper bound of its resident memory, which is exact for a full page. */
+  long estimateMemoryBytes() {
+    if (!isLoaded()) {
+      return 0;
+    }
+    return dense ? PAGE_BYTES : Math.min(PAGE_BYTES, (long) entryCount * MEMORY_PAGE_BYTES);
   }
 
   long getTid(long oid) {
@@ -114,8 +133,8 @@ final class IndexPage {
   }
 
   /**
-   * Writes the address first, so that a reader who sees the TID also sees its record. A {@code tid}
-   * of 0 removes an existing entry. Returns whether it is the entry's first unsaved change.
+   * A {@code tid} of 0 removes an existing entry. Returns whether it is the entry's first unsaved
+   * change.
    */
   boolean putEntry(long oid, long tid, long address) {
     if (getTid(oid) == 0) {
@@ -123,9 +142,18 @@ final class IndexPage {
     } else if (tid == 0) {
       entryCount--;
     }
+    storeEntry(oid, tid, address);
+    return changedSlots.addSlot(getSlot(oid));
+  }
+
+  /** Writes the address first, so that a reader who sees the TID also sees its record. */
+  void storeEntry(long oid, long tid, long address) {
     WORDS.setRelease(getEntries(), getEntryOffset(oid) + Long.BYTES, address);
     WORDS.setRelease(getEntries(), getEntryOffset(oid), tid);
-    return changedSlots.addSlot((int) oid & (SLOT_COUNT - 1));
+  }
+
+  static int getSlot(long oid) {
+    return (int) oid & (SLOT_COUNT - 1);
   }
 
   int getEntryCount() {
@@ -154,6 +182,6 @@ final class IndexPage {
   }
 
   private static long getEntryOffset(long oid) {
-    return (oid & (SLOT_COUNT - 1)) * ENTRY_BYTES;
+    return (long) getSlot(oid) * ENTRY_BYTES;
   }
 }

@@ -139,12 +139,21 @@ public final class Libc {
 
   /** Returns zeroed memory that becomes resident only where it is written. */
   static MemorySegment mapMemory(long sizeBytes, boolean hugePages, Arena arena) {
+    MemorySegment memory = mapMemory(sizeBytes, hugePages);
+    return memory.reinterpret(arena, _ -> unmapMemory(memory));
+  }
+
+  /** For memory whose owner excludes every access after {@link #unmapMemory}. */
+  static MemorySegment mapMemory(long sizeBytes, boolean hugePages) {
     long address =
         MMAP.checkResult(
             MMAP.call(0, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0), "memory");
     // The system may be set to use huge pages always, or only on request.
     MADVISE.call(address, sizeBytes, hugePages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-    return MemorySegment.ofAddress(address)
-        .reinterpret(sizeBytes, arena, _ -> MUNMAP.call(address, sizeBytes));
+    return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+  }
+
+  static void unmapMemory(MemorySegment memory) {
+    MUNMAP.call(memory.address(), memory.byteSize());
   }
 }

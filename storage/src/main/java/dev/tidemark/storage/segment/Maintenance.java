@@ -98,7 +98,7 @@ final class Maintenance implements AutoCloseable {
   private void loadPages(Queue<IndexPage> pages) {
     for (IndexPage page; !stopping && (page = pages.poll()) != null; ) {
       try {
-        page.getEntries();
+        page.loadPage();
       } catch (RuntimeException e) {
         logger.error("Cannot load index page {}", page.number, e);
         store.recordFailure(e);

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes.
  *
- * <p>An object whose current record is a patch has a second entry under the key {@code ~oid}, with
- * the segment of its chain's first patch and the address of its base. So a checkpoint covers the
- * chains, and ending one reads nothing.
+ * <p>An object whose current record is a patch has a second entry under the key {@code ~oid}, in a
+ * {@link ChainPage}, with the segment of its chain's first patch and the address of its base. So a
+ * checkpoint covers the chains, and ending one reads nothing.
  */
 final class ObjectIndex {
   private final Map<Long, IndexPage> pages = new ConcurrentHashMap<>();
@@ -38,9 +38,19 @@ final class ObjectIndex {
     this.arena = arena;
     for (IndexPage.State state : states) {
       boolean dense = state.entryCount() > IndexPage.SLOT_COUNT / 2;
-      pages.put((long) state.number(), new IndexPage(state, dense, files, arena));
+      pages.put((long) state.number(), createPage(state, dense));
     }
     pageNumbers.addAll(pages.keySet());
+  }
+
+  private IndexPage createPage(IndexPage.State state, boolean dense) {
+    return state.number() < 0
+        ? new ChainPage(state, files, arena)
+        : new IndexPage(state, dense, files, arena);
+  }
+
+  long estimateMemoryBytes() {
+    return pages.values().stream().mapToLong(IndexPage::estimateMemoryBytes).sum();
   }
 
   /** Returns null if no object near {@code oid} has ever existed. */
@@ -90,14 +100,10 @@ final class ObjectIndex {
   LongArrayList listChains(IntPredicate filter) {
     LongArrayList oids = new LongArrayList();
     for (long number : pageNumbers.headSet(0L)) {
-      IndexPage page = Objects.requireNonNull(pages.get(number));
-      for (int slot = 0; slot < IndexPage.SLOT_COUNT && page.getEntryCount() > 0; slot++) {
-        int segmentId = (int) page.getTidWord(slot);
-        if (segmentId != 0 && filter.test(segmentId)) {
-          oids.add(~((number << IndexPage.SLOT_BITS) + slot));
-        }
-      }
+      ChainPage page = (ChainPage) Objects.requireNonNull(pages.get(number));
+      page.visitSlots(filter, slot -> oids.add(~((number << IndexPage.SLOT_BITS) + slot)));
     }
+    oids.unstableSort(null);
     return oids;
   }
 
@@ -178,7 +184,7 @@ final class ObjectIndex {
       IndexPage previous = findPage(oid - IndexPage.SLOT_COUNT);
       boolean dense = previous != null && previous.getEntryCount() > IndexPage.SLOT_COUNT / 2;
       int number = (int) (oid >> IndexPage.SLOT_BITS);
-      page = new IndexPage(new IndexPage.State(number, 0, 0, Pointer.NONE), dense, files, arena);
+      page = createPage(new IndexPage.State(number, 0, 0, Pointer.NONE), dense);
       pages.put((long) number, page);
       pageNumbers.add((long) number);
     }

@@ -136,7 +136,7 @@ final class StoreState implements AutoCloseable {
     recordFailure(new IllegalStateException("it is closed"));
     writers.forEach(SegmentWriter::close);
     segments.getSegments().forEach(Segment::closeFile);
-    index.getPages().forEach(IndexPage::disableLoading);
+    index.getPages().forEach(IndexPage::closePage);
     indexFiles.close();
     arena.close();
   }

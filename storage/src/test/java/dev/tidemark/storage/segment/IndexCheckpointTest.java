@@ -1,0 +1,111 @@
+package dev.tidemark.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.MemoryDisk;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class IndexCheckpointTest {
+  private static final Path DIRECTORY = Path.of("/index");
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final Arena arena = Arena.ofShared();
+  private final MemoryDisk disk = new MemoryDisk(1);
+  private final IndexFiles files =
+      new IndexFiles(StoreEnvironment.createDeterministic(disk, () -> 0), DIRECTORY, Map.of());
+  private ObjectIndex index = new ObjectIndex(List.of(), files, arena);
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    disk.createDirectory(DIRECTORY);
+  }
+
+  @AfterEach
+  void closeIndex() {
+    index.getPages().forEach(IndexPage::closePage);
+    arena.close();
+  }
+
+  @Test
+  void writesFollowTheChangesAndFilesStayFew() throws IOException {
+    int oidCount = 8 * IndexPage.SLOT_COUNT;
+    long[] addresses = new long[oidCount];
+    IntStream.range(0, oidCount).forEach(oid -> index.putEntry(oid, 1, 0));
+    writeCheckpoint();
+    long writtenBytes = 0;
+    int changeCount = 0;
+    for (int round = 0; round < 600; round++) {
+      for (int oid : random.ints(50, 0, oidCount).toArray()) {
+        addresses[oid] = ++changeCount;
+        index.putEntry(oid, 2, addresses[oid]);
+      }
+      writeCheckpoint();
+      writtenBytes += files.getSizesByFileId().lastEntry().getValue();
+    }
+
+    assertThat(writtenBytes / changeCount).isLessThan(150);
+    assertThat(disk.listDirectory(DIRECTORY)).hasSizeLessThan(2 * 30);
+    reopenIndex();
+    assertThat(IntStream.range(0, oidCount).filter(oid -> index.getAddress(oid) != addresses[oid]))
+        .isEmpty();
+  }
+
+  @Test
+  void chainsSurviveResizesMergesAndRenewalsInProportionalMemory() throws IOException {
+    Map<Long, Integer> segmentIdsByOid = new HashMap<>();
+    for (int targetCount : new int[] {100, 3000, 70_000, 2000, 10, 500, 0}) {
+      for (int round = 0; round < 12; round++) {
+        segmentIdsByOid.keySet().removeIf(oid -> random.nextBoolean() && removeChain(oid));
+        while (segmentIdsByOid.size() < targetCount) {
+          long oid = random.nextInt(IndexPage.SLOT_COUNT);
+          segmentIdsByOid.put(oid, 1 + round);
+          index.putChain(oid, 1 + round, oid);
+        }
+        writeCheckpoint();
+      }
+      checkChains(segmentIdsByOid);
+      reopenIndex();
+      checkChains(segmentIdsByOid);
+    }
+    assertThat(files.getSizeBytes()).isLessThan(1 << 20);
+  }
+
+  private boolean removeChain(long oid) {
+    index.putChain(oid, 0, RecordAddress.NONE);
+    return true;
+  }
+
+  private void checkChains(Map<Long, Integer> segmentIdsByOid) {
+    Map<Long, Integer> storedIds = new HashMap<>();
+    for (long oid : index.listChains(_ -> true).toLongArray()) {
+      storedIds.put(oid, index.getChainSegmentId(oid));
+    }
+    assertThat(storedIds.equals(segmentIdsByOid)).as("the chains are equal").isTrue();
+    assertThat(index.estimateMemoryBytes())
+        .isLessThanOrEqualTo(8192 + 86L * segmentIdsByOid.size());
+  }
+
+  private void writeCheckpoint() throws IOException {
+    List<IndexPage.State> states = IndexCheckpoint.writeCheckpoint(files, index.takeDeltas(), 4096);
+    files.deleteFilesBefore(
+        states.stream().mapToLong(IndexPage.State::imageFileId).min().orElseThrow());
+  }
+
+  private void reopenIndex() {
+    List<IndexPage.State> states =
+        index.getPages().stream().map(IndexPage::getStoredState).toList();
+    index.getPages().forEach(IndexPage::closePage);
+    index = new ObjectIndex(states, files, arena);
+  }
+}
