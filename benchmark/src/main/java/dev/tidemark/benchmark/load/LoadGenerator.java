@@ -8,7 +8,9 @@ import dev.tidemark.benchmark.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,8 @@ public final class LoadGenerator {
   private final double fleetShare;
   private final int maxInFlight;
   private final SplittableRandom seeds;
+  private final Map<TransactionType, SlowIntervals> slowIntervals =
+      new EnumMap<>(TransactionType.class);
   private volatile boolean stopped;
   private volatile @Nullable LoadMeter currentMeter;
 
@@ -128,6 +132,11 @@ public final class LoadGenerator {
     return meter == null ? new Goodput(0, 0) : meter.getGoodput();
   }
 
+  /** Starts to record when transactions of {@code type} are slow. Call it before {@link #run}. */
+  public SlowIntervals trackSlowIntervals(TransactionType type) {
+    return slowIntervals.computeIfAbsent(type, _ -> new SlowIntervals());
+  }
+
   /** Ends the arrivals of the current and every later {@link #run}. Any thread may call it. */
   public void stop() {
     stopped = true;
@@ -182,6 +191,10 @@ public final class LoadGenerator {
         LoadTarget.Result result = task.get();
         long endNanos = System.nanoTime();
         meter.recordSuccess(type, result, intendedNanos, endNanos);
+        SlowIntervals intervals = slowIntervals.get(type);
+        if (intervals != null) {
+          intervals.recordTransaction(intendedNanos, endNanos);
+        }
         if (result.tid() != 0) {
           probe.noteCommit(slot, result.tid(), endNanos);
         }

@@ -32,7 +32,7 @@ public final class RestartStormCommand extends ScenarioCommand {
   @Option(
       names = "--restarts",
       paramLabel = "COUNT",
-      description = "Each follows --warm-up of load. Default: ${DEFAULT-VALUE}.")
+      description = "--warm-up of load precedes and follows each. Default: ${DEFAULT-VALUE}.")
   private int restartCount = 3;
 
   public RestartStormCommand() {
@@ -74,11 +74,18 @@ public final class RestartStormCommand extends ScenarioCommand {
       List<TidemarkClient> clients =
           Stream.concat(Testbed.getClients(fleet).stream(), Stream.of(sampledClient)).toList();
       Testbed.RunningLoad load = testbed.startLoad(fleet, testbed.workload(), scale);
+      Thread.sleep(warmUp);
       for (int restart = 1; restart <= restartCount; restart++) {
+        String name = "restart " + restart;
+        long servingNanos = measureRestart(name, testbed, clients, report);
         Thread.sleep(warmUp);
-        measureRestart("restart " + restart, testbed, clients, report);
+        report.addFigure(
+            name + ": first client serves until renders are normal, s",
+            load.slowRenders.measureRecoverySeconds(servingNanos));
+        report.addFigure(
+            name + ": first client serves until edits are normal, s",
+            load.slowEdits.measureRecoverySeconds(servingNanos));
       }
-      Thread.sleep(warmUp.dividedBy(3));
       report.addFigure("failed transactions", (double) Testbed.countFailures(load.stop()));
       List<ClientStatistics> statistics =
           Testbed.getClients(fleet).stream().map(TidemarkClient::getStatistics).toList();
@@ -96,7 +103,8 @@ public final class RestartStormCommand extends ScenarioCommand {
     }
   }
 
-  private static void measureRestart(
+  /** Returns the {@link System#nanoTime} at which the first client served again. */
+  private static long measureRestart(
       String name, Testbed testbed, List<TidemarkClient> clients, ScenarioReport.Builder report)
       throws InterruptedException {
     LocalCluster cluster = testbed.cluster();
@@ -110,6 +118,7 @@ public final class RestartStormCommand extends ScenarioCommand {
         () -> clients.stream().noneMatch(client -> client.getStatistics().serving()));
 
     Instant startTime = Instant.now();
+    long startNanos = System.nanoTime();
     cluster.getServerIndexes().forEach(cluster::startServer);
     List<ClientStatistics> returned = new ArrayList<>();
     List<TidemarkClient> waiting = new ArrayList<>(clients);
@@ -140,5 +149,6 @@ public final class RestartStormCommand extends ScenarioCommand {
             .mapToDouble(statistics -> statistics.lastVerificationDuration().toNanos() / 1e9)
             .max()
             .orElseThrow());
+    return startNanos + (long) (seconds.getMin() * 1e9);
   }
 }

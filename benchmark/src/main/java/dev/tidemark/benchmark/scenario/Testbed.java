@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.load.PlannedLoad;
+import dev.tidemark.benchmark.load.SlowIntervals;
 import dev.tidemark.benchmark.report.StepReport;
 import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.workload.Dataset;
@@ -50,10 +51,14 @@ record Testbed(
     private final LoadGenerator generator;
     private final Future<Measurement> measurement;
     private final Consumer<String> log;
+    final SlowIntervals slowRenders;
+    final SlowIntervals slowEdits;
 
     private RunningLoad(LoadGenerator generator, double scale, Consumer<String> log) {
       this.generator = generator;
       this.log = log;
+      slowRenders = generator.trackSlowIntervals(TransactionType.RENDER);
+      slowEdits = generator.trackSlowIntervals(TransactionType.EDIT);
       this.measurement = startTask(() -> generator.run(scale, Duration.ofDays(1), log));
     }
 
