@@ -50,6 +50,7 @@ public final class Heartbeat {
   private long sentBytes;
   private long sentBytesAtLastPing;
   private long acknowledgedBytes;
+  private long bytesBeforeUnansweredPing;
 
   Heartbeat(Duration lease, long nowNanos) {
     pingIntervalNanos = Math.min(MAX_PING_INTERVAL_NANOS, lease.toNanos() / 6);
@@ -88,12 +89,17 @@ public final class Heartbeat {
             && unansweredNanos == NO_UNANSWERED_PING);
   }
 
+  /** Returns whether a ping is overdue, unless it waits behind an upload. */
+  boolean isServerLate() {
+    return unansweredNanos >= RESPONSE_TIMEOUT_NANOS + 2 * minPongDelayNanos;
+  }
+
   /** Returns whether the server is late enough to prefer any other that is current. */
   boolean isServerUnresponsive() {
     return unansweredNanos
         >= RESPONSE_TIMEOUT_NANOS
             + 2 * minPongDelayNanos
-            + NANOS_PER_QUEUED_BYTE * (sentBytes - acknowledgedBytes);
+            + NANOS_PER_QUEUED_BYTE * bytesBeforeUnansweredPing;
   }
 
   /** Returns whether only a timeout that has grown keeps the connection to a silent server. */
@@ -143,7 +149,10 @@ public final class Heartbeat {
     lastPingNanos = nowNanos - lastPingNanos > 0 ? nowNanos : lastPingNanos + 1;
     Ping ping = new Ping(lastPingNanos, watermark, oldestSnapshotTid, urgentPingRequested);
     urgentPingRequested = false;
-    unansweredNanos = Math.max(unansweredNanos, 0);
+    if (unansweredNanos == NO_UNANSWERED_PING) {
+      unansweredNanos = 0;
+      bytesBeforeUnansweredPing = sentBytes - acknowledgedBytes;
+    }
     sentBytesAtLastPing = sentBytes;
     return ping;
   }

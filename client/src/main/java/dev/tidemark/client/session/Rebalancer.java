@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Identity;
@@ -130,7 +131,7 @@ final class Rebalancer {
     }
     boolean serving = session.isServing();
     boolean urgent = serving ? isDegraded(link) || hasOverdueRead(link) : isHandshakeOverdue();
-    if (!urgent && !(serving && session.heartbeat.isServerUnresponsive())) {
+    if (!urgent && !(serving && session.heartbeat.isServerLate())) {
       failoverAttemptCount = 0;
       if (probe != null && probe.failover) {
         cancelAttempt();
@@ -149,7 +150,9 @@ final class Rebalancer {
     if (!session.isServing()) {
       return isHandshakeOverdue() ? probe.address : null;
     }
-    if (session.heartbeat.isServerUnresponsive()) {
+    // No upload explains why a late server has not announced an election.
+    if (session.heartbeat.isServerUnresponsive()
+        || (session.heartbeat.isServerLate() && probe.hasLaterEpoch)) {
       nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
       return probe.address;
     }
@@ -248,6 +251,7 @@ final class Rebalancer {
     final Connection connection;
     final long startNanos = session.getNanos();
     boolean welcomed;
+    boolean hasLaterEpoch;
     boolean failed;
     boolean responded;
 
@@ -274,6 +278,11 @@ final class Rebalancer {
       if (message instanceof Welcome welcome
           && binding.isOwnCluster(welcome.identity().cluster())) {
         welcomed = true;
+        HistoryPosition own = session.watermark.getPosition();
+        hasLaterEpoch =
+            own != null
+                && welcome.position().tid() > own.tid()
+                && !welcome.position().epochId().equals(own.epochId());
         session.flush();
       }
     }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The moves of a serving client to a preferred, a nearer or a responsive server. */
@@ -95,6 +96,33 @@ class RebalanceTest extends ScriptedSession {
 
     assertThat(paused.isClosed()).isTrue();
     assertLoaded(load, X, 5);
+  }
+
+  @Test
+  void uploadDelaysAMoveWithinOneEpoch() {
+    ScriptedConnection paused = startUploadToSilentServer();
+    welcomeProbe(server, IDENTITY);
+    assertThat(paused.isClosed()).isFalse();
+  }
+
+  @Test
+  void electionEndsTheWaitForAnUpload() {
+    ScriptedConnection paused = startUploadToSilentServer();
+    HistoryPosition position = new HistoryPosition(DATABASE, new UUID(7, 7), 1000);
+
+    server.push(new Welcome(Verdict.RESET, position, IDENTITY, 1000));
+
+    assertThat(paused.isClosed()).isTrue();
+  }
+
+  /** Returns the silent server's connection, and leaves the probe of another in {@code server}. */
+  private ScriptedConnection startUploadToSilentServer() {
+    ScriptedConnection silent = server;
+    var _ = begin().load(X);
+    silent.sentBytes += 1 << 20;
+    scheduler.advance(Duration.ofMillis(500));
+    assertThat(server).as("the probe").isNotSameAs(silent);
+    return silent;
   }
 
   @Test
