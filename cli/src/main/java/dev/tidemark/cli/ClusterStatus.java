@@ -178,6 +178,40 @@ record ClusterStatus(
     return List.copyOf(voterIdsBySite.keySet());
   }
 
+  /** Says which voters the cluster waits for, and the safest remedy. */
+  String describeMissingPrimary() {
+    List<ServerStatus> statuses =
+        servers.stream().flatMap(server -> Stream.ofNullable(server.status())).toList();
+    List<Integer> voterIds =
+        Collections.max(statuses, Comparator.comparingLong(ServerStatus::appliedIndex))
+            .members()
+            .stream()
+            .filter(Member::voter)
+            .map(Member::id)
+            .toList();
+    List<Integer> missingIds =
+        voterIds.stream()
+            .filter(id -> statuses.stream().noneMatch(status -> status.memberId() == id))
+            .toList();
+    if (missingIds.isEmpty()) {
+      return "The cluster has no primary";
+    }
+    String message =
+        "The cluster has no primary, and the voters %s do not answer. Start them"
+            .formatted(missingIds);
+    if (2 * missingIds.size() >= voterIds.size()) {
+      return message + ". Only if their disks are lost for good, run 'tidemark member recover'";
+    }
+    if (statuses.stream()
+        .allMatch(status -> status.verified() || !voterIds.contains(status.memberId()))) {
+      return message;
+    }
+    return message
+        + ". If one is gone for good, and 'member recover' has not replaced this cluster, start an"
+        + " empty server with its configuration at its address. Only if that is impossible, run"
+        + " 'tidemark member trust-disk' on the rejoining servers, which can lose commits";
+  }
+
   private static Server describeServer(
       Answer answer, ServerStatus newest, Map<Integer, MemberLag> lagsByMemberId) {
     ServerStatus status = answer.status();

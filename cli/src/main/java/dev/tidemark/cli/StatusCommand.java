@@ -50,7 +50,7 @@ final class StatusCommand implements Callable<Integer> {
       output.printResult(status, () -> formatStatus(status));
     }
     if (status.primary() == null) {
-      throw new CommandException(ExitCode.UNAVAILABLE, "The cluster has no primary");
+      throw new CommandException(ExitCode.UNAVAILABLE, status.describeMissingPrimary());
     }
     if (conflicts) {
       try (ControlClient primary = connection.connect(status.primary())) {

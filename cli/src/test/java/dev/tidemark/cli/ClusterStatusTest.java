@@ -66,13 +66,29 @@ class ClusterStatusTest {
     assertThat(findCriticalSites("", "", "b")).isEmpty();
   }
 
+  @Test
+  void missingPrimaryOffersAnEmptyServerBeforeAnOverride() {
+    assertThat(summarizeVoters(2, "", "", "").describeMissingPrimary())
+        .containsSubsequence("voters [2] do not answer", "empty server", "trust-disk");
+    assertThat(summarizeVoters(2, "", "", "", "").describeMissingPrimary())
+        .contains("voters [2, 3] do not answer", "member recover")
+        .doesNotContain("empty server");
+    assertThat(summarizeVoters(3, "", "", "").describeMissingPrimary())
+        .isEqualTo("The cluster has no primary");
+  }
+
   private static List<String> findCriticalSites(String... sites) {
+    return summarizeVoters(sites.length, sites).criticalSites();
+  }
+
+  /** The first {@code runningCount} voters answer, and are unverified. */
+  private static ClusterStatus summarizeVoters(int runningCount, String... sites) {
     List<Member> members =
         IntStream.range(0, sites.length)
             .mapToObj(id -> new Member(id, id + ":1", id + ":2", true))
             .toList();
     List<ClusterStatus.Answer> answers = new ArrayList<>();
-    for (Member member : members) {
+    for (Member member : members.subList(0, runningCount)) {
       Map<String, ?> fields =
           Map.of(
               "memberId",
@@ -86,7 +102,7 @@ class ClusterStatusTest {
       ServerStatus status = Json.decode(Json.encode(fields), ServerStatus.class);
       answers.add(new ClusterStatus.Answer(member.clientAddress(), status, List.of(), null));
     }
-    return ClusterStatus.summarize(answers).criticalSites();
+    return ClusterStatus.summarize(answers);
   }
 
   private static boolean isHealthy(ServerStatus status) {
