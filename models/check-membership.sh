@@ -12,5 +12,10 @@ check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DNO_OLD_MAJORITY
 check_result violated -DPLAN=TWO_REPLACEMENTS "${first_leader_only[@]}" -DREMOVED_RUNNING
 check_result safe -DPLAN=GROWTH "${first_leader_only[@]}"
 check_result violated -DPLAN=GROWTH "${first_leader_only[@]}" -DUNCHECKED_VOTERS
+for mutation in KEPT_SWITCH EARLY_SWITCH; do
+  check_result violated -DPLAN=REPLACEMENT "${first_leader_only[@]}" -DSWITCHES=2 "-D$mutation"
+done
+check_result safe -DPLAN=REPLACEMENT "${first_leader_only[@]}" -DSWITCHES=2
+check_result safe -DPLAN=GROWTH "${first_leader_only[@]}" -DSWITCHES=2
 check_result safe -DPLAN=TWO_REPLACEMENTS -DLEADERS=1
 check_result safe -DPLAN=REPLACEMENT

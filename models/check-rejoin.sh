@@ -21,6 +21,20 @@ recovery=(-DRECOVERY=1 -DLOSSES=0 -DREBOOTS=0 -DPAUSES=2 -DTERMS=2)
 for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT; do
   check_result violated -DVOTERS=3 "${recovery[@]}" "-D$mutation"
 done
+four_voters=(-DVOTERS=4 -DTERMS=2 -DREBOOTS=0)
+for mutation in VERIFIED_BY_ELECTION UNBOUND_VOTE KEPT_ACKNOWLEDGMENTS; do
+  check_result violated "${four_voters[@]}" -DLOSSES=2 "-D$mutation"
+done
+check_result violated -DVOTERS=4 "${recovery[@]}" -DONE_EXCLUDED_VOTER
+deposit=(-DVOTERS=3 -DDEPOSITS=1 -DLOSSES=1 -DREBOOTS=0)
+for mutation in COPIED_MARKER REPEATED_WITHDRAWAL LATE_WITHDRAWAL; do
+  check_result violated "${deposit[@]}" "-D$mutation"
+done
+check_result safe "${four_voters[@]}" -DLOSSES=2
+check_result safe "${four_voters[@]}" -DLOSSES=1 -DMOVES=1
+check_result safe -DVOTERS=4 "${recovery[@]}"
+check_result safe "${deposit[@]}"
+check_result safe -DVOTERS=3 "${recovery[@]}" -DDEPOSITS=1
 check_result safe -DVOTERS=3 "${recovery[@]}"
 check_result safe -DVOTERS=5 "${recovery[@]}" -DCANDIDACIES=2
 check_result safe "${moved_server[@]}"

@@ -14,6 +14,8 @@
  * out. A promoted read replica starts verified, with its leader's log. rejoin.pml has the old disks
  * that keep their marker.
  *
+ * With SWITCHES, leaders of four voters enable and disable the four-voter rule (FourVoterRule.java).
+ *
  * The entries form a tree, and a log is its last entry. Entry 0 is the empty log.
  */
 
@@ -53,6 +55,9 @@ hidden byte voters[3] = {7, 6, 14};
 #ifndef LOSSES /* restarts with an old or empty disk */
 #define LOSSES 2
 #endif
+#ifndef SWITCHES /* entries that enable or disable the four-voter rule */
+#define SWITCHES 0
+#endif
 #ifndef BARRIERS /* entries that neither start a term nor change the voters */
 #define BARRIERS 1
 #endif
@@ -63,6 +68,9 @@ hidden byte voters[3] = {7, 6, 14};
  *   NO_OLD_MAJORITY    a promoted voter always counts toward the commit of its promotion
  *   REMOVED_RUNNING    a removed server keeps running after its removal is complete
  *   UNCHECKED_VOTERS   a change starts although a voter that stays lacks the last one
+ * These need SWITCHES > 0:
+ *   KEPT_SWITCH        the voters change while the four-voter rule is enabled
+ *   EARLY_SWITCH       the promotion of a fourth voter enables the rule by itself
  */
 
 #define TERMS (CANDIDACIES + 1)
@@ -79,6 +87,8 @@ hidden byte voters[3] = {7, 6, 14};
 #define VOTERS_OF(log) voters[membership[log]]
 /* Within a term, and along a log, later entries have higher numbers. */
 #define RANK(log) (16 * entryTerm[log] + (log))
+#define USES_RULE(log) (HAS(ruleEnabled, log) && COUNT(VOTERS_OF(log)) == 4)
+#define HAS_FOUR(c) (SWITCHES > 0 && COUNT(VOTERS_OF(candidacyLog[c])) == 4)
 #define KNOWN(c, s) (SERVERS * (c) + (s))
 
 /* Entries. The ancestors of an entry include itself. */
@@ -87,6 +97,8 @@ short ancestors[MAX_ENTRIES];
 byte entryTerm[MAX_ENTRIES];
 byte membership[MAX_ENTRIES];
 byte membershipEntry[MAX_ENTRIES];
+byte switchEntry[MAX_ENTRIES];
+short ruleEnabled;
 
 /* Servers. */
 byte serverTerm[SERVERS];
@@ -100,12 +112,12 @@ byte candidacyTerm[CANDIDACIES + 1];
 byte candidacyLog[CANDIDACIES + 1];
 byte committed[CANDIDACIES + 1];
 byte votes[CANDIDACIES + 1];
-byte olderProcesses[CANDIDACIES + 1]; /* the servers that have not restarted since it began */
+byte olderProcesses[CANDIDACIES + 1]; /* the servers whose current process it knows */
 byte exempt[CANDIDACIES + 1]; /* the voters that it verifies without a commit */
 byte acknowledged[SERVERS * (CANDIDACIES + 1)];
 byte barrier[SERVERS * (CANDIDACIES + 1)];
 
-byte committedMembership, completeMembership, lossCount, barrierCount;
+byte committedMembership, completeMembership, lossCount, barrierCount, switchCount;
 
 /* The choices of one step. */
 byte s, c, choice, option;
@@ -159,6 +171,11 @@ inline appendEntry(newMembership) {
   membership[entryCount] = newMembership;
   membershipEntry[entryCount] =
     (membership[entryCount] == membership[last] -> membershipEntry[last] : entryCount);
+  switchEntry[entryCount] = switchEntry[last];
+  ruleEnabled = ruleEnabled | (HAS(ruleEnabled, last) << entryCount);
+#ifdef EARLY_SWITCH
+  ruleEnabled = ruleEnabled | ((membership[entryCount] != membership[last]) << entryCount);
+#endif
   candidacyLog[c] = entryCount;
   serverLog[owner[c]] = entryCount;
   acknowledged[KNOWN(c, owner[c])] = entryCount;
@@ -189,13 +206,19 @@ inline grantVote() {
        :: HAS(olderProcesses[c], s) -> ADD(votes[c], s); ADD(exempt[c], s)
        :: else
        fi
-  :: else -> votes[c] = votes[c] | (BIT(s) & ~unverified)
+  :: else ->
+       target = (USES_RULE(candidacyLog[c]) -> BIT(s) : BIT(s) & ~unverified);
+       votes[c] = votes[c] | (HAS_FOUR(c) -> target & olderProcesses[c] : target)
   fi;
   target = VOTERS_OF(candidacyLog[c]);
   if
   :: (HAS(needsEveryVoter, c) -> (votes[c] & target) == target : IS_MAJORITY(votes[c], target)) ->
        ADD(elected, c);
-       markVerified(owner[c]);
+       olderProcesses[c] = BIT(SERVERS) - 1;
+       if
+       :: !USES_RULE(candidacyLog[c]) -> markVerified(owner[c])
+       :: else
+       fi;
        appendEntry(membership[last])
   :: else
   fi
@@ -210,7 +233,7 @@ inline startCandidacy() {
   needsEveryVoter = needsEveryVoter | (option << c);
   candidacyTerm[c] = choice;
   candidacyLog[c] = serverLog[s];
-  olderProcesses[c] = (option -> BIT(SERVERS) - 1 : 0);
+  olderProcesses[c] = (option || SWITCHES > 0 -> BIT(SERVERS) - 1 : 0);
   grantVote()
 }
 
@@ -249,7 +272,8 @@ inline acceptEntries() {
   :: else
   fi;
   if
-  :: !HAS(unverified, s) && HAS(running, c) && choice > acknowledged[KNOWN(c, s)] ->
+  :: (!HAS(unverified, s) || USES_RULE(candidacyLog[c])) && HAS(running, c) &&
+       (!HAS_FOUR(c) || HAS(olderProcesses[c], s)) && choice > acknowledged[KNOWN(c, s)] ->
        acknowledged[KNOWN(c, s)] = choice;
        findHolders(choice);
 #ifndef NO_OLD_MAJORITY
@@ -272,9 +296,35 @@ inline acceptEntries() {
   fi
 }
 
+/* The leader of c connects to the current process of s. */
+inline meetProcess() {
+  ADD(olderProcesses[c], s);
+  for (i : 0 .. SERVERS - 1) {
+    acknowledged[KNOWN(c, i)] = (i == owner[c] || !HAS_FOUR(c) -> acknowledged[KNOWN(c, i)] : 0)
+  };
+  skip
+}
+
+/* Only a complete membership enables the rule. */
+inline tryToSwitchRule() {
+  findHolders(membershipEntry[candidacyLog[c]]);
+  if
+  :: USES_RULE(candidacyLog[c]) || (VOTERS_OF(candidacyLog[c]) & ~holders) == 0 ->
+       switchCount++;
+       appendEntry(membership[last]);
+       ruleEnabled = ruleEnabled ^ BIT(entryCount);
+       switchEntry[entryCount] = entryCount
+  :: else
+  fi
+}
+
+#define LAST_CHANGE(log) \
+  (switchEntry[log] > membershipEntry[log] -> switchEntry[log] : membershipEntry[log])
+
 inline tryToChangeVoters() {
   target = voters[membership[candidacyLog[c]] + 1];
-  findHolders(membershipEntry[candidacyLog[c]]);
+  last = LAST_CHANGE(candidacyLog[c]);
+  findHolders(last);
 #ifdef UNCHECKED_VOTERS
   holders = target;
 #endif
@@ -334,23 +384,34 @@ inline normalizeState() {
   for (i : 0 .. candidacyCount) {
     if
     :: !HAS(running, i) || HAS(elected, i) ->
-         votes[i] = 0; olderProcesses[i] = 0; DROP(needsEveryVoter, i)
+         votes[i] = 0;
+         olderProcesses[i] = (SWITCHES > 0 && HAS(running, i) -> olderProcesses[i] : 0);
+         DROP(needsEveryVoter, i)
     :: else
     fi;
     for (j : 0 .. SERVERS - 1) {
       last = acknowledged[KNOWN(i, j)];
       target = membershipEntry[committed[i]];
       acknowledged[KNOWN(i, j)] =
-        (!HAS(running, i) || last < target -> 0 : (last <= committed[i] -> target : last))
+        (!HAS(running, i) || last < target -> 0 :
+           (last > committed[i] -> last :
+              (last < LAST_CHANGE(committed[i]) -> target : LAST_CHANGE(committed[i]))))
     }
   };
   skip
 }
 
 #define IS_LEADING (HAS(running, c) && HAS(elected, c) && owner[c] == s && c < LEADERS)
-#define MAY_CHANGE \
-  IS_LEADING && membership[candidacyLog[c]] < CHANGES && entryTerm[committed[c]] == candidacyTerm[c] \
-  && committed[c] >= membershipEntry[candidacyLog[c]]
+#define IS_SETTLED \
+  (IS_LEADING && !HAS(unverified, s) && entryTerm[committed[c]] == candidacyTerm[c] \
+   && committed[c] >= membershipEntry[candidacyLog[c]])
+#ifdef KEPT_SWITCH
+#define IS_RULE_DISABLED 1
+#else
+#define IS_RULE_DISABLED (!USES_RULE(candidacyLog[c]) && committed[c] >= switchEntry[candidacyLog[c]])
+#endif
+#define MAY_CHANGE IS_SETTLED && membership[candidacyLog[c]] < CHANGES && IS_RULE_DISABLED
+#define LEADER_BARRIER barrier[KNOWN(c, s)]
 #define MAY_VOTE \
   HAS(running, c) && !HAS(elected, c) && HAS(VOTERS_OF(candidacyLog[c]), s) \
   && (serverTerm[s] < candidacyTerm[c] || (serverTerm[s] == candidacyTerm[c] && !HAS(voted, s))) \
@@ -371,6 +432,7 @@ active proctype cluster() {
     owner[0] = FIRST_LEADER;
     candidacyTerm[0] = 1;
     candidacyLog[0] = 1;
+    olderProcesses[0] = (SWITCHES > 0 -> BIT(SERVERS) - 1 : 0);
     committed[0] = 1
   };
 end:
@@ -386,7 +448,10 @@ end:
        :: candidacyCount < CANDIDACIES && serverTerm[s] < TERMS && serverLog[s] > 0 &&
             HAS(VOTERS_OF(serverLog[s]), s) ->
             choose(choice, serverTerm[s] + 1, TERMS);
-            choose(option, HAS(unverified, s), 1);
+            if
+            :: USES_RULE(serverLog[s]) -> option = 0
+            :: else -> choose(option, HAS(unverified, s), 1)
+            fi;
             d_step { startCandidacy() }
        :: lossCount < LOSSES ->
             choose(choice, 0, serverLog[s]);
@@ -397,6 +462,11 @@ end:
        :: choose(c, 0, candidacyCount);
             if
             :: MAY_CHANGE -> d_step { tryToChangeVoters() }
+            :: IS_SETTLED && HAS_FOUR(c) && switchCount < SWITCHES -> d_step { tryToSwitchRule() }
+            :: IS_LEADING && LEADER_BARRIER > 0 && LEADER_BARRIER <= committed[c] ->
+                 d_step { markVerified(s) }
+            :: SWITCHES > 0 && HAS(running, c) && HAS(elected, c) && !HAS(olderProcesses[c], s) ->
+                 d_step { meetProcess() }
             :: IS_LEADING && barrierCount < BARRIERS && unverified != 0 ->
                  d_step { barrierCount++; appendEntry(membership[last]) }
             :: MAY_VOTE -> d_step { adoptTerm(candidacyTerm[c]); grantVote() }

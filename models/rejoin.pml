@@ -19,6 +19,12 @@
  * Nonces have values only after their server has moved. Earlier ones all count as 0, which can only
  * suppress the fence; on a server without an old disk, the fence has the effect of a reboot.
  *
+ * With four voters, a candidacy may also use the four-voter rule (FourVoterRule.java), and every
+ * leader counts unverified voters. That covers any mixture of logs that enable and disable the rule.
+ *
+ * With DEPOSITS, a server moves its marker to a peer (MarkerDeposit.java), and may later be rolled
+ * back to the disk that names the token.
+ *
  * A server's state names no other server, so sorting the servers removes symmetric states.
  */
 
@@ -50,6 +56,9 @@
 #ifndef MOVES /* losses or reboots that leave the old disk and its marker on another machine */
 #define MOVES 0
 #endif
+#ifndef DEPOSITS /* 1 lets one clean shutdown deposit its marker */
+#define DEPOSITS 0
+#endif
 #ifndef RETURNS /* restarts on such a machine */
 #define RETURNS MOVES
 #endif
@@ -70,6 +79,15 @@
  *   NO_EXPIRY             a marker outlasts the recovery
  *   KEPT_NONCE            an unverified server keeps its nonce when its marker expires
  *   NO_RETIREMENT         the survivor can start again
+ * These need VOTERS=4:
+ *   VERIFIED_BY_ELECTION  any three that elect are verified, as after an election by every voter
+ *   UNBOUND_VOTE          the vote of a process that is newer than the candidacy counts
+ *   KEPT_ACKNOWLEDGMENTS  a leader that meets a new process keeps the others' acknowledgments
+ *   ONE_EXCLUDED_VOTER    a recovery excludes only the survivor (RECOVERY=1)
+ * These need DEPOSITS=1:
+ *   COPIED_MARKER         the server may also start on its own marker
+ *   REPEATED_WITHDRAWAL   the holder keeps the token that it has returned
+ *   LATE_WITHDRAWAL       a server withdraws the token after it has taken part in Raft
  */
 
 #ifdef NO_FENCE
@@ -78,6 +96,12 @@
 #endif
 
 #define MAJORITY (VOTERS / 2 + 1)
+#define FOUR (VOTERS == 4)
+
+/* The kinds of candidacy. */
+#define VERIFIED_MAJORITY 0
+#define EVERY_VOTER 1
+#define ANY_THREE 2
 
 /* A log is a number with two bits per entry, which name the candidacy that appended it. */
 #define LENGTH(log) ((log) > 15 -> 3 : ((log) > 3 -> 2 : ((log) > 0 -> 1 : 0)))
@@ -101,11 +125,14 @@
 #define RETIRED server, 30, 1
 /* What candidacy c knows about the server. */
 #define VOTE(c) known, 7 * (c) - 7, 1
-#define PROCESS_PRECEDES(c) known, 7 * (c) - 6, 1 /* the request echoes this process's ID */
+#define PROCESS_PRECEDES(c) known, 7 * (c) - 6, 1 /* c knows this process's ID */
 #define NONCE_ACCEPTED(c) known, 7 * (c) - 5, 1 /* it precedes c, or c has assigned it */
 #define ACKNOWLEDGED(c) known, 7 * (c) - 4, 3
 #define BARRIER(c) known, 7 * (c) - 2, 3
 #define KNOWLEDGE(c) known, 7 * (c) - 7, 127
+#define HAS_DEPOSITED known, 21, 1
+#define AWAITS_TOKEN known, 22, 1 /* its disk names the token */
+#define HOLDS_TOKEN known, 23, 1
 /* The server's nonce in the entry that candidacy c appended at an index, or 0. */
 #define LOGGED_NONCE(c, index) logged, 9 * (c) + 3 * (index) - 12, 7
 
@@ -133,7 +160,9 @@ byte commitIndex[CANDIDACIES + 1];
 bit running[CANDIDACIES + 1];
 bit elected[CANDIDACIES + 1];
 bit needsEveryVoter[CANDIDACIES + 1];
-byte lossCount, rebootCount, pauseCount, moveCount, returnCount;
+bit acceptsAnyThree[CANDIDACIES + 1];
+byte lossCount, rebootCount, pauseCount, moveCount, returnCount, depositCount;
+short depositedDisk;
 bit recovered;
 
 /* The choices of one step. */
@@ -162,6 +191,9 @@ inline stepDown() {
 
 inline adoptTerm(newTerm) {
   stepDown();
+#ifndef LATE_WITHDRAWAL
+  SET(s, AWAITS_TOKEN, 0);
+#endif
   if
   :: newTerm > GET(s, TERM) -> SET(s, TERM, newTerm); SET(s, VOTED, 0)
   :: else
@@ -204,6 +236,12 @@ inline checkFenceBeforeAppend() {
   skip
 }
 
+#ifdef UNBOUND_VOTE
+#define IS_BOUND 1
+#else
+#define IS_BOUND (!FOUR || GET(s, PROCESS_PRECEDES(c)))
+#endif
+
 inline grantVote() {
   SET(s, VOTED, 1);
 #ifdef UNBOUND_NONCE
@@ -222,7 +260,11 @@ inline grantVote() {
   fi;
 #endif
   if
-  :: !GET(s, UNVERIFIED) || GET(s, NONCE_ACCEPTED(c)) -> SET(s, VOTE(c), 1)
+  :: IS_BOUND && (!GET(s, UNVERIFIED) || GET(s, NONCE_ACCEPTED(c)) || acceptsAnyThree[c]) ->
+       SET(s, VOTE(c), 1);
+#ifdef VERIFIED_BY_ELECTION
+       SET(s, NONCE_ACCEPTED(c), GET(s, UNVERIFIED))
+#endif
   :: else
   fi
 }
@@ -234,13 +276,14 @@ inline startCandidacy() {
   c = candidacyCount;
   SET(s, OWN_CANDIDACY, c);
   running[c] = 1;
-  needsEveryVoter[c] = option;
+  needsEveryVoter[c] = (option == EVERY_VOTER);
+  acceptsAnyThree[c] = (option == ANY_THREE);
   candidacyTerm[c] = term;
   candidacyLog[c] = GET(s, LOG);
   initialLength[c] = LENGTH(candidacyLog[c]);
   for (i : 0 .. VOTERS - 1) {
-    SET(i, PROCESS_PRECEDES(c), option);
-    SET(i, NONCE_ACCEPTED(c), option && GET(i, UNVERIFIED))
+    SET(i, PROCESS_PRECEDES(c), needsEveryVoter[c] || FOUR);
+    SET(i, NONCE_ACCEPTED(c), needsEveryVoter[c] && GET(i, UNVERIFIED))
   };
   grantVote()
 }
@@ -253,9 +296,18 @@ inline countVotes() {
   };
   if
   :: count == VOTERS && needsEveryVoter[c] -> elected[c] = 1; markVerified(owner)
-  :: count >= MAJORITY && !needsEveryVoter[c] -> elected[c] = 1; SET(owner, UNVERIFIED, 0)
+  :: count >= MAJORITY && !needsEveryVoter[c] ->
+       elected[c] = 1;
+       SET(owner, UNVERIFIED, acceptsAnyThree[c] && GET(owner, UNVERIFIED));
+#ifdef VERIFIED_BY_ELECTION
+       markVerified(owner)
+#endif
   :: else
   fi;
+  /* A new leader has no acknowledgments to discard, so it meets every process at no cost. */
+  for (i : 0 .. VOTERS - 1) {
+    SET(i, PROCESS_PRECEDES(c), GET(i, PROCESS_PRECEDES(c)) || (FOUR && elected[c]))
+  };
   assert(!recovered || !elected[c])
 }
 
@@ -323,8 +375,8 @@ inline acceptEntries() {
   :: else
   fi;
   if
-  :: !GET(s, UNVERIFIED) && running[c] && length > initialLength[c] &&
-       length > GET(s, ACKNOWLEDGED(c)) ->
+  :: (FOUR -> GET(s, PROCESS_PRECEDES(c)) : !GET(s, UNVERIFIED)) && running[c] &&
+       length > initialLength[c] && length > GET(s, ACKNOWLEDGED(c)) ->
        SET(s, ACKNOWLEDGED(c), length);
        count = 0;
        for (i : 0 .. VOTERS - 1) { count = count + (GET(i, ACKNOWLEDGED(c)) >= length) };
@@ -332,6 +384,17 @@ inline acceptEntries() {
        commitIndex[c] = (count >= MAJORITY && length > commitIndex[c] -> length : commitIndex[c])
   :: else
   fi
+}
+
+/* The leader of c connects to the current process of s. */
+inline meetProcess() {
+  SET(s, PROCESS_PRECEDES(c), 1);
+#ifndef KEPT_ACKNOWLEDGMENTS
+  for (i : 0 .. VOTERS - 1) {
+    SET(i, ACKNOWLEDGED(c), (GET(i, OWN_CANDIDACY) == c -> GET(i, ACKNOWLEDGED(c)) : 0))
+  };
+#endif
+  skip
 }
 
 inline endProcess() {
@@ -365,6 +428,9 @@ inline recoverServer() {
 #ifndef NO_RETIREMENT
   SET(s, RETIRED, 1);
 #endif
+#if FOUR && !defined(ONE_EXCLUDED_VOTER)
+  SET((s + 1 + option) % VOTERS, RETIRED, 1);
+#endif
 #ifndef NO_EXPIRY
   for (s : 0 .. VOTERS - 1) { expireMarker() };
 #endif
@@ -394,7 +460,7 @@ inline countOtherLosses() {
 inline returnToOldDisk() {
   countOtherLosses();
   if
-  :: count + 1 < MAJORITY ->
+  :: 2 * (count + 1) < VOTERS ->
        returnCount++;
        endProcess();
        temporary = GET(s, OLD_DISK);
@@ -409,13 +475,58 @@ inline returnToOldDisk() {
   fi
 }
 
+/* The option selects the holder. The deposited disk is an old machine's, as after a move. */
+inline depositMarker() {
+  depositCount++;
+  depositedDisk = GET(s, DISK);
+  SET(option, HOLDS_TOKEN, 1);
+  SET(s, HAS_DEPOSITED, 1);
+  SET(s, HAS_MOVED, 1);
+#ifdef COPIED_MARKER
+  endProcess()
+#else
+  restartServer();
+  SET(s, AWAITS_TOKEN, 1)
+#endif
+}
+
+inline rollBackToDeposit() {
+  countOtherLosses();
+  if
+  :: 2 * (count + 1) < VOTERS ->
+       lossCount++;
+       restartServer();
+       SET(s, HAS_LOST_DATA, 1);
+       SET(s, DISK, depositedDisk);
+       SET(s, AWAITS_TOKEN, 1)
+  :: else
+  fi
+}
+
+inline withdrawToken() {
+  for (i : 0 .. VOTERS - 1) {
+    if
+    :: GET(i, HOLDS_TOKEN) && !GET(i, RETIRED) ->
+#ifndef REPEATED_WITHDRAWAL
+         SET(i, HOLDS_TOKEN, 0);
+#endif
+         SET(s, AWAITS_TOKEN, 0);
+         SET(s, UNVERIFIED, 0);
+         forgetNonce(s)
+    :: else
+    fi
+  };
+  skip
+}
+
 /* The disk holds any prefix of any earlier log, no vote, and the lowest term that fits. */
 inline loseData() {
   term = LAST_TERM(PREFIX(candidacyLog[c], length));
   countOtherLosses();
   if
-  :: count + 1 < MAJORITY && term <= GET(s, TERM) ->
+  :: 2 * (count + 1) < VOTERS && term <= GET(s, TERM) ->
        lossCount++;
+       SET(s, AWAITS_TOKEN, 0);
        leaveDisk();
        restartServer();
        SET(s, HAS_LOST_DATA, 1);
@@ -438,19 +549,23 @@ inline checkSafety() {
 
 /* Clears what can no longer matter, and sorts the servers. */
 inline normalizeState() {
+  for (i : 0 .. VOTERS - 1) { SET(i, HOLDS_TOKEN, GET(i, HOLDS_TOKEN) && !GET(i, UNVERIFIED)) };
   for (k : 1 .. candidacyCount) {
     if
     :: !running[k] || LENGTH(candidacyLog[k]) > initialLength[k] -> needsEveryVoter[k] = 0
     :: else
     fi;
+    acceptsAnyThree[k] = acceptsAnyThree[k] && running[k] && !elected[k];
     for (i : 0 .. VOTERS - 1) {
       if
       :: !running[k] && !elected[k] -> SET(i, KNOWLEDGE(k), 0)
       :: else
       fi;
       if
-      :: !running[k] || elected[k] || GET(i, VOTE(k)) || GET(i, TERM) > candidacyTerm[k] ||
-           (GET(i, TERM) == candidacyTerm[k] && GET(i, VOTED)) -> SET(i, PROCESS_PRECEDES(k), 0)
+      :: !running[k] || GET(i, TERM) > candidacyTerm[k] ||
+           (elected[k] -> !FOUR :
+              GET(i, VOTE(k)) || (GET(i, TERM) == candidacyTerm[k] && GET(i, VOTED))) ->
+           SET(i, PROCESS_PRECEDES(k), 0)
       :: else
       fi;
       if
@@ -503,6 +618,9 @@ inline choose(variable, first, last) {
 #define MUST_ASK_EVERY_VOTER GET(s, UNVERIFIED)
 #endif
 
+#define HAS_RESTARTS (lossCount + rebootCount + pauseCount + depositCount + recovered > 0)
+#define LAST_KIND (HAS_RESTARTS -> (FOUR -> ANY_THREE : EVERY_VOTER) : VERIFIED_MAJORITY)
+
 active proctype cluster() {
   do
   :: atomic {
@@ -514,10 +632,11 @@ active proctype cluster() {
        if
        :: candidacyCount < CANDIDACIES && GET(s, TERM) < TERMS ->
             choose(term, GET(s, TERM) + 1, TERMS);
-            choose(option, MUST_ASK_EVERY_VOTER, (lossCount + rebootCount + pauseCount + recovered > 0));
+            length = LAST_KIND;
+            choose(option, MUST_ASK_EVERY_VOTER, length);
             d_step { startCandidacy() }
        :: elected[GET(s, OWN_CANDIDACY)] && LENGTH(GET(s, LOG)) < ENTRIES ->
-            choose(option, 0, (moveCount > 0));
+            choose(option, 0, (moveCount + depositCount > 0));
             d_step { c = GET(s, OWN_CANDIDACY); appendEntry() }
        :: candidacyCount > 0 ->
             choose(c, 1, candidacyCount);
@@ -529,6 +648,10 @@ active proctype cluster() {
             :: elected[c] && GET(s, OWN_CANDIDACY) != c && GET(s, TERM) <= candidacyTerm[c] ->
                  choose(length, 0, LENGTH(candidacyLog[c]));
                  d_step { acceptEntries() }
+            :: GET(s, OWN_CANDIDACY) == c && GET(s, BARRIER(c)) > 0 &&
+                 GET(s, BARRIER(c)) <= commitIndex[c] -> d_step { markVerified(s) }
+            :: FOUR && elected[c] && running[c] && !GET(s, PROCESS_PRECEDES(c)) &&
+                 GET(s, TERM) <= candidacyTerm[c] -> d_step { meetProcess() }
             :: lossCount < LOSSES ->
                  choose(length, 0, LENGTH(candidacyLog[c]));
                  choose(option, 0, MAY_MOVE);
@@ -539,7 +662,15 @@ active proctype cluster() {
             choose(option, 0, MAY_MOVE);
             d_step { rebootCount++; leaveDisk(); restartServer() }
        :: pauseCount < PAUSES -> d_step { pauseCount++; expireMarker() }
-       :: RECOVERY && !recovered -> d_step { recoverServer() }
+       :: RECOVERY && !recovered -> choose(option, 0, 2 * FOUR); d_step { recoverServer() }
+       :: depositCount < DEPOSITS && !GET(s, UNVERIFIED) ->
+            choose(option, 0, VOTERS - 1);
+            if
+            :: option != s && !GET(option, UNVERIFIED) -> d_step { depositMarker() }
+            :: else -> goto next
+            fi
+       :: GET(s, HAS_DEPOSITED) && lossCount < LOSSES -> d_step { rollBackToDeposit() }
+       :: GET(s, AWAITS_TOKEN) -> d_step { withdrawToken() }
        :: returnCount < RETURNS && GET(s, HAS_OLD_DISK) -> d_step { returnToOldDisk() }
        :: else -> goto next
        fi;
