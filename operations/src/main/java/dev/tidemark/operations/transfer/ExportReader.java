@@ -38,10 +38,14 @@ final class ExportReader {
   }
 
   void forEachBatch(String activity, Consumer<List<ArchivedObject>> action) {
-    Progress progress =
-        new Progress(activity, parts.stream().mapToLong(part -> part.file().sizeBytes()).sum());
-    Parallel.map(parts.stream(), concurrency, part -> readPart(part, action))
-        .forEach(part -> progress.advance(part.file().sizeBytes()));
+    Progress progress = new Progress(activity, parts.stream().mapToLong(Part::objectCount).sum());
+    Consumer<List<ArchivedObject>> countedAction =
+        action.andThen(
+            batch ->
+                progress.advance(
+                    batch.size(), batch.stream().mapToLong(ArchivedObject::getSizeBytes).sum()));
+    Parallel.map(parts.stream(), concurrency, part -> readPart(part, countedAction))
+        .forEach(_ -> {});
   }
 
   private Part readPart(Part part, Consumer<List<ArchivedObject>> action) throws IOException {

@@ -214,6 +214,7 @@ final class Exporter {
                   object -> {
                     writer.accept(object);
                     sizes.accept(object.getSizeBytes());
+                    progress.advance(1, object.getSizeBytes());
                     nodeDigest.add(NodeDigest.computeDigest(object));
                   };
               // A part of version 2 or older has no size, and holds its nodes as plain objects.
@@ -231,7 +232,8 @@ final class Exporter {
                   });
               download.loadObjects(listChangedOids(plan), output);
             });
-    progress.advance(plan.endOid() - plan.firstOid(), file.sizeBytes());
+    // The rest of the range has no objects.
+    progress.advance(plan.endOid() - plan.firstOid() - sizes.getCount(), 0);
     return new Part(
         tid, plan.endOid(), sizes.getCount(), file, Math.max(1, sizes.getMax()), nodeDigest.sum());
   }
