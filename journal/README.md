@@ -66,6 +66,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 ## Storage
 
+- [Server memory, and index checkpoints that follow the changes](server-memory.md)
 - [Apply in stages](apply-stages.md)
 - [Object store](object-store.md)
 - [Blobs](blobs.md)
@@ -88,6 +89,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 ## Operations and ZODB
 
+- [One bulk scan for verify, scrubbing and export](bulk-scan.md)
+- [Importing the nodes of maps](importing-nodes.md)
 - [The server process and its launcher](server-process.md)
 - [Backup and export](backup.md)
 - [Backups that restore, and imports that are never half served](archive-integrity.md)
