@@ -9,6 +9,7 @@ import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.GcCommand;
 import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.MergeCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.operations.inspect.ChangesCommand;
 import dev.tidemark.operations.inspect.InspectCommand;
@@ -55,6 +56,7 @@ public final class Main {
           GcCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          MergeCommand.class,
           ExportCommand.class,
           ImportCommand.class,
           AgentCommand.class,

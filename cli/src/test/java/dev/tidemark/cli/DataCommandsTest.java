@@ -143,7 +143,7 @@ class DataCommandsTest {
         assertState(reader, firstOid, lastTid);
         assertThat(reader.<Long>read(tx -> tx.getStartTid(firstOid))).isEqualTo(lastTid);
       }
-      try (var increments = Files.newDirectoryStream(backup, "commits-*.cbor")) {
+      try (var increments = Files.newDirectoryStream(backup, "commits-*")) {
         for (Path increment : increments) {
           Files.write(increment, new byte[] {1});
         }

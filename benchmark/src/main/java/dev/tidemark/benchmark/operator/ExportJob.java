@@ -1,6 +1,5 @@
 package dev.tidemark.benchmark.operator;
 
-import dev.tidemark.base.io.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -20,8 +19,6 @@ final class ExportJob implements OperatorJob {
   }
 
   static long measureExport(JobContext context) throws IOException {
-    return Disk.SYSTEM.listFiles(getDirectory(context)).stream()
-        .mapToLong(file -> file.toFile().length())
-        .sum();
+    return context.measureFiles(getDirectory(context));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.benchmark.operator;
 
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testkit.LocalCluster;
@@ -40,6 +41,11 @@ public record JobContext(
    * certificates. Its standard output is discarded.
    */
   public void runCommand(String... arguments) throws IOException, InterruptedException {
+    var _ = readCommandOutput(arguments);
+  }
+
+  /** Like {@link #runCommand}, but returns the standard output. */
+  public byte[] readCommandOutput(String... arguments) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -48,23 +54,27 @@ public record JobContext(
             "--sun-misc-unsafe-memory-access=allow",
             MAIN_CLASS));
     command.addAll(List.of(arguments));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectError(Redirect.INHERIT)
-            .redirectOutput(Redirect.DISCARD);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(Redirect.INHERIT);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     Optional.ofNullable(cluster.getCertificates(Role.ADMIN))
         .ifPresent(path -> builder.environment().put("TIDEMARK_CERTIFICATES", path.toString()));
     Process process = builder.start();
     try {
+      byte[] output = process.getInputStream().readAllBytes();
       if (process.waitFor() != 0) {
         throw new IOException(
             "tidemark %s exited with code %s"
                 .formatted(String.join(" ", arguments), process.exitValue()));
       }
+      return output;
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /** Returns the size of the files below {@code root}. */
+  public long measureFiles(Path root) throws IOException {
+    return Disk.SYSTEM.listFiles(root).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /** Returns the highest index of a server that is not the primary. */

@@ -8,6 +8,10 @@ public enum OperatorJobKind {
   VERIFY(1000, VerifyJob::new),
   EXPORT(800, ExportJob::new),
   IMPORT(500, ImportJob::new),
+  BACKUP(800, () -> new BackupJob(false)),
+  RESTORE(800, RestoreJob::new),
+  INCREMENT(160, () -> new BackupJob(true)),
+  REPLAY(500, RestoreJob::new),
   COPY(800, StoreCopyJob::new),
   CATCH_UP(160, CatchUpJob::new);
 

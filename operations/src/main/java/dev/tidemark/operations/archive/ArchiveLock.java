@@ -18,7 +18,7 @@ import java.util.Objects;
  * DirectoryLock} local but sends the lock of a regular file to its server, so this takes both. The
  * file exists only while it is held, and after a crash.
  */
-final class ArchiveLock implements AutoCloseable {
+public final class ArchiveLock implements AutoCloseable {
   static final String FILE_NAME = ".lock";
 
   private final DirectoryLock directoryLock;

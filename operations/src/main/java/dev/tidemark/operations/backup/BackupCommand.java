@@ -1,17 +1,17 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
-import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.backup.BackupWriter.Schedule;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.operations.repository.RepositoryOptions;
 import dev.tidemark.server.admin.CommitListing;
+import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
-import dev.tidemark.server.command.Text;
-import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -23,11 +23,10 @@ import picocli.CommandLine.Option;
 /** Runs a {@link BackupWriter}, once or continuously. */
 @Command(
     name = "backup",
-    description =
-        "Back up a running cluster. If the directory holds a backup, add the new commits.")
+    description = "Back up a running cluster. If the output holds a backup, add the new commits.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BackupCommand implements Callable<Integer> {
-  private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_DEFAULT_BASE_INTERVAL = Duration.ofDays(7);
 
   /** The commits between two TIDs, of which only the ends can be restored. */
   record Gap(long afterTid, long lastTid) {}
@@ -36,63 +35,76 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
+  @Mixin private RepositoryOptions repositoryOptions;
 
   @Option(
       names = "--output",
       required = true,
-      paramLabel = "DIRECTORY",
-      description = "The backup.")
-  private Path directory;
+      paramLabel = "DIRECTORY|URL",
+      description = "The backup: a directory, or s3://BUCKET/PREFIX.")
+  private String location;
 
   @Option(names = "--follow", description = "Keep adding new commits every second, until stopped.")
   private boolean follow;
 
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description =
+          "Delete what no restore to a time in this period needs. Default: delete nothing.")
+  private @Nullable Duration retention;
+
+  @Option(
+      names = "--base-interval",
+      paramLabel = "DURATION",
+      description =
+          "Copy a new base when the last is this old. Default: --retention, at most 7d; without that, never.")
+  private @Nullable Duration baseInterval;
+
+  @Option(
+      names = "--verify",
+      description = "First compare the checksums of all files of the backup, not of a sample.")
+  private boolean verify;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Cluster cluster = new Cluster(connection, "backup");
-        Archive archive = Archive.openForWriting(directory)) {
-      BackupWriter writer = new BackupWriter(cluster, archive, BackupWriter.MAX_INCREMENT_BYTES);
-      BackupManifest manifest = writer.update();
-      long lastTid = manifest.position().tid();
-      List<Gap> gaps =
-          manifest.increments().stream()
-              .filter(increment -> !increment.exact())
-              .map(increment -> new Gap(increment.afterTid(), increment.lastTid()))
-              .toList();
-      String lastTime =
-          cluster.callAnyServer(server -> CommitListing.fetchTime(server, lastTid)).orElse(null);
-      Result result = new Result(manifest.firstTid(), lastTid, lastTime, gaps);
-      output.printResult(
-          result,
-          () ->
-              "Backed up through TID %s (%s)."
-                  .formatted(lastTid, Objects.requireNonNullElse(lastTime, "time unknown")));
+    if (baseInterval == null && retention != null) {
+      baseInterval = Collections.min(List.of(retention, MAX_DEFAULT_BASE_INTERVAL));
+    }
+    if (follow && baseInterval != null && baseInterval.isZero()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--follow needs a --base-interval above 0s, or it would copy without end");
+    }
+    Schedule schedule = new Schedule(baseInterval, retention);
+    try (Repository repository = repositoryOptions.openRepository(location);
+        Cluster cluster = new Cluster(connection, "backup");
+        ManifestWriter manifestWriter = new ManifestWriter(repository);
+        BackupWriter writer =
+            new BackupWriter(cluster, connection.getServers(), manifestWriter, schedule)) {
+      writer.prepareBackup(verify ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES);
+      printResult(cluster, repository, writer.updateBackup());
       if (follow) {
-        followCluster(writer, archive);
+        writer.followCluster();
       }
     }
     return ExitCode.SUCCESS.getCode();
   }
 
-  private static void followCluster(BackupWriter writer, Archive archive)
-      throws IOException, InterruptedException {
-    try (BackupScrubber scrubber = new BackupScrubber(archive)) {
-      while (true) {
-        Thread.sleep(FOLLOW_INTERVAL);
-        scrubber.checkNoDamage();
-        updateIfAvailable(writer);
-      }
-    }
-  }
-
-  private static void updateIfAvailable(BackupWriter writer) throws IOException {
-    try {
-      writer.update();
-    } catch (UnavailableException | ControlException failure) {
-      if (failure instanceof ControlException refusal && !Cluster.isTransient(refusal.getCode())) {
-        throw failure;
-      }
-      System.err.println("Waiting for the cluster: " + Text.escape(failure.toString()));
-    }
+  private void printResult(Cluster cluster, Repository repository, BackupManifest manifest) {
+    long lastTid = manifest.position().tid();
+    Base base = manifest.getOldestBase();
+    List<Gap> gaps =
+        manifest.readIncrements(repository, base.lastTid()).stream()
+            .filter(increment -> !increment.exact())
+            .map(increment -> new Gap(increment.afterTid(), increment.lastTid()))
+            .toList();
+    String lastTime =
+        cluster.callAnyServer(server -> CommitListing.fetchTime(server, lastTid)).orElse(null);
+    output.printResult(
+        new Result(base.firstTid(), lastTid, lastTime, gaps),
+        () ->
+            "Backed up through TID %s (%s)."
+                .formatted(lastTid, Objects.requireNonNullElse(lastTime, "time unknown")));
   }
 }

@@ -1,43 +1,129 @@
 package dev.tidemark.operations.backup;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
-import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.operations.archive.ManifestJson;
+import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.operations.repository.BackupStorage.Revision;
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The manifest of a backup: a copy of one server's files, and the commits since.
+ * The manifest of a backup: copies of one server's files, and one chain of commits that begins at
+ * or before the oldest copy.
  *
- * @param baseFiles empty until the base is complete
- * @param firstTid the earliest restorable TID: the base's horizon
+ * @param writer see {@link ManifestWriter}
+ * @param bases the oldest first; empty until the first is complete
+ * @param pendingFiles the large files of an unfinished base
  * @param position the last backed-up TID
  * @param updateTimeMicros the backup's wall clock when it read {@code position} and {@code nextOid}
+ * @param verifiedName the file after which the next {@link BackupChecker} continues
  */
 public record BackupManifest(
     String format,
-    List<ArchiveFile> baseFiles,
-    List<Increment> increments,
-    long firstTid,
+    WriterLease writer,
+    List<Base> bases,
+    PagedList<BaseFile> pendingFiles,
+    PagedList<Increment> increments,
     HistoryPosition position,
     long nextOid,
-    long updateTimeMicros) {
-  public static final String FORMAT = "tidemark-backup/3";
-  static final String BASE_DIRECTORY = "base";
+    long updateTimeMicros,
+    String verifiedName) {
+  public static final String FORMAT = "tidemark-backup/4";
 
-  /** Rejects increments that do not lead to {@code position} without a gap. */
+  /**
+   * The process that writes the backup.
+   *
+   * @param id empty after a clean exit
+   * @param writeCount changes at each write, so that no two manifests are equal
+   */
+  record WriterLease(String id, long writeCount) {}
+
+  /** Rejects inline increments that do not lead to {@code position} without a gap. */
   public BackupManifest {
-    long expectedTid = position.tid();
+    checkChain(increments.tail(), position.tid());
+  }
+
+  /** Returns the manifest of a backup whose increments will follow {@code start}. */
+  static BackupManifest createEmpty(Location start, PagedList<BaseFile> pendingFiles) {
+    return new BackupManifest(
+        FORMAT,
+        new WriterLease("", 0),
+        List.of(),
+        pendingFiles,
+        PagedList.createEmpty(),
+        start.position(),
+        start.nextOid(),
+        Tids.fromInstant(Instant.now()),
+        "");
+  }
+
+  public static BackupManifest readFrom(Repository repository) throws IOException {
+    Revision revision = repository.findManifest();
+    if (revision == null) {
+      throw createMissingError(repository);
+    }
+    return decode(repository, revision);
+  }
+
+  static CommandException createMissingError(Repository repository) {
+    return new CommandException(
+        ExitCode.USAGE,
+        repository.getStorage().formatLocation("") + " has no " + Repository.MANIFEST);
+  }
+
+  static BackupManifest decode(Repository repository, Revision revision) {
+    return new ManifestJson(
+            revision.content(), repository.getStorage().formatLocation(Repository.MANIFEST))
+        .decode(BackupManifest.class, FORMAT, BackupManifest::migrateFields);
+  }
+
+  /** Versions 1 to 3 have one base. Version 1 has no time, so its last TID stands for it. */
+  private static void migrateFields(ObjectNode fields) {
+    long lastTid = fields.path("position").path("tid").asLong(0);
+    fields.put("updateTimeMicros", fields.path("updateTimeMicros").asLong(lastTid));
+    fields.put("verifiedName", "").putObject("writer").put("id", "").put("writeCount", 0);
+    putList(fields, "pendingFiles");
+
+    JsonNode increments = fields.required("increments");
+    ArrayNode newIncrements = putList(fields, "increments");
+    for (JsonNode increment : increments) {
+      newIncrements.add(increment.asObject().set("datedEnds", fields.arrayNode()));
+    }
+
+    ArrayNode bases = fields.putArray("bases");
+    if (!fields.required("baseFiles").isEmpty()) {
+      long baseTid = increments.path(0).path("afterTid").asLong(lastTid);
+      ObjectNode base = bases.addObject().put("lastTid", baseTid).put("timeMicros", baseTid);
+      ArrayNode files = putList(base.set("firstTid", fields.required("firstTid")), "files");
+      for (JsonNode file : fields.required("baseFiles")) {
+        String path = file.path("name").asString("").replaceFirst(FileNames.BASE_DIRECTORY, "");
+        files.addObject().put("path", path).put("version", "").set("file", file);
+      }
+    }
+    fields.remove(List.of("baseFiles", "firstTid"));
+  }
+
+  /** Puts an empty {@link PagedList}, and returns its tail. */
+  private static ArrayNode putList(ObjectNode parent, String name) {
+    ObjectNode list = parent.putObject(name);
+    list.putArray("pages");
+    return list.putArray("tail");
+  }
+
+  private static void checkChain(List<Increment> increments, long lastTid) {
+    long expectedTid = lastTid;
     for (Increment increment : increments.reversed()) {
       if (increment.lastTid() != expectedTid) {
         throw new IllegalArgumentException(
@@ -48,69 +134,105 @@ public record BackupManifest(
     }
   }
 
-  /** Reads the manifest. Version 1 has no time of its own, so its last TID stands for it. */
-  public static BackupManifest readFrom(Archive archive) throws IOException {
-    return archive.readManifest(
-        BackupManifest.class,
-        FORMAT,
-        fields ->
-            fields.putIfAbsent(
-                "updateTimeMicros",
-                fields.numberNode(fields.path("position").path("tid").asLong(0))));
+  /** Returns whether the increments have reached the oldest base, so that a restore is possible. */
+  boolean canRestore() {
+    return !bases.isEmpty() && bases.getFirst().computeReplayTid() <= position.tid();
   }
 
-  void checkBaseIsComplete() {
-    if (baseFiles.isEmpty()) {
+  Base getOldestBase() {
+    if (!canRestore()) {
       throw new CommandException(
           ExitCode.USAGE, "The backup is incomplete; run 'tidemark backup' again to finish it");
     }
+    return bases.getFirst();
   }
 
-  /** Returns every file that a restore may need. */
-  List<ArchiveFile> listFiles() {
-    return Stream.concat(baseFiles.stream(), increments.stream().map(Increment::file)).toList();
+  /** Returns the base from which {@code targetTid} needs the shortest replay. */
+  Base selectBase(long targetTid) {
+    return bases.reversed().stream()
+        .filter(base -> base.computeReplayTid() <= targetTid)
+        .findFirst()
+        .orElseGet(this::getOldestBase);
   }
 
-  /**
-   * The {@link ArchivedCommit}s in {@code (afterTid, lastTid]}.
-   *
-   * @param exact false if the versions that were already reclaimed are missing, so that only {@code
-   *     lastTid} can be restored
-   */
-  public record Increment(long afterTid, long lastTid, boolean exact, ArchiveFile file) {
-    /**
-     * Passes on the commits. A backup that is still running replaces its last increment with a
-     * longer one, so {@code action} may get earlier commits again, and later ones.
-     */
-    void forEachCommit(Archive archive, Consumer<ArchivedCommit> action) throws IOException {
-      Increment increment = this;
-      while (true) {
-        try {
-          archive.forEachRecord(increment.file(), ArchivedCommit.class, action);
-          return;
-        } catch (RuntimeException failure) {
-          long failedTid = increment.lastTid();
-          increment =
-              readFrom(archive).increments().stream()
-                  .filter(later -> later.afterTid() == afterTid && later.lastTid() > failedTid)
-                  .findFirst()
-                  .orElseThrow(() -> failure);
-        }
-      }
-    }
+  /** Returns the increments that end after {@code afterTid}. */
+  List<Increment> readIncrements(Repository repository, long afterTid) {
+    List<Increment> chain = increments.readItems(repository, Increment.class);
+    checkChain(chain, position.tid());
+    return chain.stream().filter(increment -> increment.lastTid() > afterTid).toList();
   }
 
-  /**
-   * The objects that one commit wrote.
-   *
-   * @param record the encoded {@link CommitRecord}; null in version 1
-   */
-  public record ArchivedCommit(
-      @JsonProperty(required = true) long tid,
-      List<ArchivedObject> objects,
-      @JsonSetter(nulls = Nulls.SET) byte @Nullable [] record) {
-    CommitRecord decodeRecord() {
-      return record == null ? CommitRecord.EMPTY : CommitRecord.wrapBytes(record);
-    }
+  /** Returns every file that a restore may need, or that an unfinished base may keep. */
+  List<ArchiveFile> listFiles(Repository repository) {
+    List<ArchiveFile> files = listBaseFiles(repository, pendingFiles);
+    bases.forEach(base -> files.addAll(listBaseFiles(repository, base.files())));
+    files.addAll(increments.pages());
+    readIncrements(repository, Long.MIN_VALUE).forEach(increment -> files.add(increment.file()));
+    return files;
+  }
+
+  /** Returns the files of {@code list}, and its pages. */
+  static List<ArchiveFile> listBaseFiles(Repository repository, PagedList<BaseFile> list) {
+    List<ArchiveFile> files = new ArrayList<>(list.pages());
+    list.readItems(repository, BaseFile.class).forEach(item -> files.add(item.file()));
+    return files;
+  }
+
+  BackupManifest withWriter(WriterLease newWriter, String newVerifiedName) {
+    return new BackupManifest(
+        format,
+        newWriter,
+        bases,
+        pendingFiles,
+        increments,
+        position,
+        nextOid,
+        updateTimeMicros,
+        newVerifiedName);
+  }
+
+  BackupManifest withBases(List<Base> newBases, PagedList<BaseFile> newPendingFiles) {
+    return new BackupManifest(
+        format,
+        writer,
+        newBases,
+        newPendingFiles,
+        increments,
+        position,
+        nextOid,
+        updateTimeMicros,
+        verifiedName);
+  }
+
+  /** Adds the newest base, and drops the pending files. */
+  BackupManifest addBase(Base base) {
+    return withBases(
+        Stream.concat(bases.stream(), Stream.of(base)).toList(), PagedList.createEmpty());
+  }
+
+  BackupManifest withIncrements(PagedList<Increment> newIncrements) {
+    return new BackupManifest(
+        format,
+        writer,
+        bases,
+        pendingFiles,
+        newIncrements,
+        position,
+        nextOid,
+        updateTimeMicros,
+        verifiedName);
+  }
+
+  BackupManifest withEnd(PagedList<Increment> newIncrements, Location end) {
+    return new BackupManifest(
+        format,
+        writer,
+        bases,
+        pendingFiles,
+        newIncrements,
+        end.position(),
+        end.nextOid(),
+        Tids.fromInstant(Instant.now()),
+        verifiedName);
   }
 }

@@ -1,9 +1,7 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.archive.ReferenceList;
-import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
-import dev.tidemark.protocol.Compression;
+import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.server.admin.CommitPages;
@@ -37,8 +35,8 @@ final class CommitDownload {
     return lastTid;
   }
 
-  void copyTo(Consumer<ArchivedCommit> output) {
-    ArchivedCommit commit = null;
+  void copyTo(Consumer<StoredCommit> output) {
+    StoredCommit commit = null;
     long sizeBytes = 0;
     for (CompletableFuture<Page> pending = startFetch(firstRequest); pending != null; ) {
       Page page = awaitPage(pending);
@@ -53,13 +51,13 @@ final class CommitDownload {
           commit = null;
         }
         if (commit == null) {
-          commit =
-              new ArchivedCommit(
-                  item.tid(), new ArrayList<>(), page.recordsByTid().get(item.tid()));
+          byte[] record =
+              page.recordsByTid().getOrDefault(item.tid(), CommitRecord.EMPTY.getBytes());
+          commit = new StoredCommit(item.tid(), record, new ArrayList<>());
         }
-        ArchivedObject object = decodeObject(item);
-        commit.objects().add(object);
-        sizeBytes += object.getSizeBytes();
+        StoredVersion version = verifyVersion(item);
+        commit.versions().add(version);
+        sizeBytes += version.estimateBytes();
       }
     }
     if (commit != null) {
@@ -83,22 +81,13 @@ final class CommitDownload {
     }
   }
 
-  private static ArchivedObject decodeObject(Item item) {
-    byte[] stored = item.envelope();
-    if (stored == null) {
-      return new ArchivedObject(item.oid(), null, new long[0], false);
-    }
-    if (!Envelope.isIntact(stored)) {
+  private static StoredVersion verifyVersion(Item item) {
+    byte[] envelope = item.envelope();
+    if (envelope != null && !Envelope.isIntact(envelope)) {
       throw new ControlException(
           ErrorCode.DAMAGED_RECORD,
           "Object %s of TID %s fails its checksum".formatted(item.oid(), item.tid()));
     }
-    byte[] envelope = Compression.expand(stored);
-    return new ArchivedObject(
-        item.oid(),
-        Envelope.getData(envelope),
-        ReferenceList.encodeOids(() -> Envelope.streamReferencedOids(envelope)),
-        Envelope.hasCompleteReferences(envelope),
-        Envelope.getKind(envelope).getCode());
+    return new StoredVersion(item.oid(), envelope);
   }
 }

@@ -2,6 +2,8 @@ package dev.tidemark.operations.backup;
 
 import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.operations.repository.RepositoryOptions;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -33,13 +35,18 @@ import picocli.CommandLine.Option;
 @Command(name = "restore", description = "Create a cluster directory from a backup.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
-  record Result(long restoredTid) {}
+  record Result(long restoredTid, long replayedBytes, double replaySeconds) {}
 
   @Mixin private OutputOptions output;
   @Mixin private NewClusterOptions cluster;
+  @Mixin private RepositoryOptions repositoryOptions;
 
-  @Option(names = "--input", required = true, paramLabel = "DIRECTORY", description = "The backup.")
-  private Path input;
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "DIRECTORY|URL",
+      description = "The backup: a directory, or s3://BUCKET/PREFIX.")
+  private String input;
 
   @Option(
       names = "--directory",
@@ -68,25 +75,27 @@ public final class RestoreCommand implements Callable<Integer> {
           "--tls, --authority, --insecure and --set need --servers, whose configurations they describe");
     }
     ClusterDirectory layout = new ClusterDirectory(directory);
-    input = findMovedPath(layout, input);
+    Path inputPath = RepositoryOptions.findDirectory(input);
+    if (inputPath != null) {
+      input = findMovedPath(layout, inputPath).toAbsolutePath().toString();
+    }
+    repositoryOptions.resolveFiles(file -> findMovedPath(layout, file));
     cluster.resolveAuthority(authority -> findMovedPath(layout, authority));
-    try (Archive archive = Archive.openForReading(input)) {
-      BackupManifest manifest = BackupManifest.readFrom(archive);
-      long targetTid =
-          target == null
-              ? manifest.position().tid()
-              : new RestoreTarget(archive, manifest).findTid(target.strip());
-      StateRestorer restorer = new StateRestorer(archive, manifest, targetTid);
+    try (Repository repository = repositoryOptions.openRepository(input)) {
+      BackupManifest manifest = BackupManifest.readFrom(repository);
+      long targetTid = findTargetTid(repository, manifest);
+      StateRestorer restorer = new StateRestorer(repository, manifest, targetTid);
       StagedCluster staged =
           new StagedCluster(layout, layout.getRestoreStagingDirectory(), cluster);
       List<Path> presentEntries = listPresentEntries(layout, staged);
       PrivateFiles.createDirectory(directory);
+      StateRestorer.RestoredStore store;
       try (DirectoryLock _ = DirectoryLock.acquire(directory);
           RestoreCounter counter = restorer.getCounter()) {
         // After a failure, earlier contents are unchanged and must stay usable.
         staged.beginStaging(/* keepMarker= */ presentEntries.isEmpty());
         try {
-          restorer.restoreInto(staged.getState());
+          store = restorer.restoreInto(staged.getState());
           if (cluster.hasServers()) {
             staged.createServers(manifest.position().databaseId());
           }
@@ -100,12 +109,21 @@ public final class RestoreCommand implements Callable<Integer> {
         staged.completeStaging();
       }
       output.printResult(
-          new Result(targetTid),
+          new Result(targetTid, store.replayedBytes(), store.replayTime().toMillis() / 1000.0),
           () ->
               "Restored through TID %s. Start it with: tidemark cluster start --directory %s"
                   .formatted(targetTid, directory));
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private long findTargetTid(Repository repository, BackupManifest manifest) throws IOException {
+    if (target == null) {
+      return manifest.position().tid();
+    }
+    try (RestoreTarget finder = new RestoreTarget(repository, manifest)) {
+      return finder.findTid(target.strip());
+    }
   }
 
   /** Returns where an interrupted run has moved {@code path}, or otherwise {@code path}. */
@@ -147,7 +165,9 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     List<Path> entries =
         new ArrayList<>(Files.exists(directory) ? FileTrees.listEntries(layout.path()) : List.of());
-    List<Path> inputAliases = PathAliases.listAliasesIn(layout.path(), input);
+    Path inputPath = RepositoryOptions.findDirectory(input);
+    List<Path> inputAliases =
+        inputPath == null ? List.of() : PathAliases.listAliasesIn(layout.path(), inputPath);
     boolean interrupted = entries.remove(layout.getRestoreStagingDirectory());
     entries.removeIf(
         entry ->

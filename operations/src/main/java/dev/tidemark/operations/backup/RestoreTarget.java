@@ -1,23 +1,22 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.operations.backup.Increment.DatedCommit;
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ChangeLogFiles;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Turns the value of {@code restore --to} into a TID, by the commits that a backup holds. */
-final class RestoreTarget {
+final class RestoreTarget implements AutoCloseable {
   /** Covers a commit's TID minus one, and the epoch starts that directly follow a commit. */
   private static final long MAX_TID_DISTANCE = 1000;
 
@@ -27,19 +26,31 @@ final class RestoreTarget {
   private static final String EXPECTED_VALUES =
       "a TID, or a time with its zone such as 2027-01-07T10:00:00Z";
 
-  private final Archive archive;
+  private final Repository repository;
   private final BackupManifest manifest;
+  private final long firstTid;
+  private final long baseTid;
+  private final List<Increment> increments;
+  private final BaseChangeLog changeLog;
   private final ChangeLogFiles baseChanges;
 
   /** The last commit that has no time but its TID. */
   private long lastVersion1Tid;
 
-  RestoreTarget(Archive archive, BackupManifest manifest) throws IOException {
-    manifest.checkBaseIsComplete();
-    this.archive = archive;
+  RestoreTarget(Repository repository, BackupManifest manifest) throws IOException {
+    Base base = manifest.getOldestBase();
+    this.repository = repository;
     this.manifest = manifest;
-    StateDirectory base = new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY));
-    this.baseChanges = new ChangeLogFiles(base.getChangesDirectory());
+    firstTid = base.firstTid();
+    baseTid = base.lastTid();
+    increments = manifest.readIncrements(repository, baseTid);
+    changeLog = new BaseChangeLog(repository, base);
+    baseChanges = changeLog.getFiles();
+  }
+
+  @Override
+  public void close() {
+    changeLog.close();
   }
 
   long findTid(String text) throws IOException {
@@ -64,15 +75,13 @@ final class RestoreTarget {
     if (tid == manifest.position().tid()) {
       return;
     }
-    if (tid < manifest.firstTid() || tid > manifest.position().tid()) {
+    if (tid < firstTid || tid > manifest.position().tid()) {
       throw createTidRefusal(
-          tid,
-          "the backup covers TIDs %s to %s"
-              .formatted(manifest.firstTid(), manifest.position().tid()));
+          tid, "the backup covers TIDs %s to %s".formatted(firstTid, manifest.position().tid()));
     }
     // StateRestorer explains the refusal of such a TID.
     boolean inexact =
-        manifest.increments().stream()
+        increments.stream()
             .anyMatch(
                 increment ->
                     !increment.exact() && increment.afterTid() < tid && tid <= increment.lastTid());
@@ -82,7 +91,7 @@ final class RestoreTarget {
     if (baseChanges.getFloorTid() == 0 && !hasCommit(0, tid)) {
       throw createTidRefusal(tid, "it precedes the database's first commit");
     }
-    if (tid - manifest.firstTid() > MAX_TID_DISTANCE
+    if (tid - firstTid > MAX_TID_DISTANCE
         && !hasCommit(tid - MAX_TID_DISTANCE, tid + MAX_TID_DISTANCE)
         && !isEquivalentTime(tid)) {
       throw createTidRefusal(tid, "no commit in the backup has that TID");
@@ -116,10 +125,10 @@ final class RestoreTarget {
     if (!baseChanges.visitCommits(afterTid, maxTid, _ -> found.getAndSet(true))) {
       return maxTid >= MIN_CLOCK_TID;
     }
-    for (Increment increment : manifest.increments()) {
+    for (Increment increment : increments) {
       if (!found.get() && increment.lastTid() > afterTid && increment.afterTid() < maxTid) {
         increment.forEachCommit(
-            archive,
+            repository,
             commit ->
                 found.compareAndSet(false, afterTid < commit.tid() && commit.tid() <= maxTid));
       }
@@ -130,10 +139,6 @@ final class RestoreTarget {
   private long findTidAt(long targetMicros) throws IOException {
     long nowMicros = Math.max(Tids.fromInstant(Instant.now()), manifest.updateTimeMicros());
     TimeTarget target = new TimeTarget(targetMicros, nowMicros);
-    long baseTid =
-        manifest.increments().isEmpty()
-            ? manifest.position().tid()
-            : manifest.increments().getFirst().afterTid();
     boolean intact =
         baseChanges.visitCommits(
             0,
@@ -148,38 +153,39 @@ final class RestoreTarget {
     if (!intact || baseChanges.getLastTid() < baseTid) {
       target.addCommit(baseTid, CommitTime.UNKNOWN, 0);
     }
-    for (Increment increment : manifest.increments()) {
+    for (Increment increment : increments) {
       addIncrement(target, increment);
     }
     long tid = target.findTid();
     if (tid <= lastVersion1Tid
-        && Version1ClockReadings.hasDisagreement(
-            archive.resolve(Version1ClockReadings.FILE_NAME), targetMicros)) {
+        && Version1ClockReadings.hasDisagreement(repository.getStorage(), targetMicros)) {
       throw target.createRefusal("the TIDs near it disagree with the backup's clock");
     }
     // No commit lies between the two, so an idle database has the same state at firstTid.
-    boolean idle =
-        target.getFirstAfterTid() == 0 || target.getFirstAfterTid() > manifest.firstTid();
-    if (tid < manifest.firstTid() && !idle) {
-      throw target.createRefusal("the backup covers only TIDs from " + manifest.firstTid());
+    boolean idle = target.getFirstAfterTid() == 0 || target.getFirstAfterTid() > firstTid;
+    if (tid < firstTid && !idle) {
+      throw target.createRefusal("the backup covers only TIDs from " + firstTid);
     }
-    return Math.max(tid, manifest.firstTid());
+    return Math.max(tid, firstTid);
   }
 
   private void addIncrement(TimeTarget target, Increment increment) throws IOException {
-    // A retry with a longer file repeats the commits.
-    AtomicLong lastTid = new AtomicLong(increment.afterTid());
+    List<DatedCommit> ends = increment.datedEnds();
+    if (!ends.isEmpty()
+        && increment.afterTid() >= baseTid
+        && target.tryAddRange(ends.getFirst(), ends.getLast())) {
+      return;
+    }
     increment.forEachCommit(
-        archive,
+        repository,
         commit -> {
-          if (commit.tid() > lastTid.get() && commit.tid() <= increment.lastTid()) {
+          if (commit.tid() > baseTid) {
             if (!increment.exact()) {
               // It lacks the commits whose versions were all superseded.
               target.addCommit(commit.tid() - 1, CommitTime.UNKNOWN, 0);
             }
-            CommitRecord record = commit.decodeRecord();
+            CommitRecord record = CommitRecord.wrapBytes(commit.record());
             target.addCommit(commit.tid(), getTime(commit.tid(), record), record.getClientMicros());
-            lastTid.set(commit.tid());
           }
         });
   }

@@ -2,15 +2,9 @@ package dev.tidemark.operations.backup;
 
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.operations.Progress;
-import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.operations.archive.ArchiveFile;
-import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
-import dev.tidemark.operations.backup.BackupManifest.Increment;
-import dev.tidemark.protocol.Compression;
-import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Mutation.WholeVersion;
-import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.operations.repository.SyncedFiles;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -19,128 +13,128 @@ import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.ChangeSet;
-import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
-/** Builds a server's state at one TID of a backup, as the start of a new cluster. */
+/** Builds a server's state at one TID of a backup. */
 final class StateRestorer {
-  private final Archive archive;
+  /**
+   * A restored store.
+   *
+   * @param checkpoint that of the base
+   * @param lastCommitTid the store's last TID
+   * @param replayedBytes the size of the commits from increments
+   */
+  record RestoredStore(
+      ReplicatedState checkpoint, long lastCommitTid, long replayedBytes, Duration replayTime) {}
+
+  private final Repository repository;
   private final BackupManifest manifest;
   private final long targetTid;
+  private final Base base;
   private final RestoreCounter counter;
 
-  StateRestorer(Archive archive, BackupManifest manifest, long targetTid) {
-    manifest.checkBaseIsComplete();
-    if (targetTid < manifest.firstTid() || targetTid > manifest.position().tid()) {
+  StateRestorer(Repository repository, BackupManifest manifest, long targetTid) {
+    long firstTid = manifest.getOldestBase().firstTid();
+    if (targetTid < firstTid || targetTid > manifest.position().tid()) {
       throw new CommandException(
           ExitCode.USAGE,
-          "--to: the backup covers " + formatRange(manifest.firstTid(), manifest.position().tid()));
+          "--to: the backup covers " + formatRange(firstTid, manifest.position().tid()));
     }
-    this.archive = archive;
+    this.repository = repository;
     this.manifest = manifest;
     this.targetTid = targetTid;
-    this.counter = new RestoreCounter(archive);
+    base = manifest.selectBase(targetTid);
+    counter = new RestoreCounter(repository.getStorage());
   }
 
   RestoreCounter getCounter() {
     return counter;
   }
 
-  void restoreInto(StateDirectory state) throws IOException {
-    copyObjectFiles(state);
-    ReplicatedState checkpoint = getBase().readCheckpoint(manifest.position().databaseId());
-    FormatLevelException.checkLevel("The backup", checkpoint.getFormatLevel(), FormatLevels.MAX);
-    long lastCommitTid;
-    try (SegmentObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
-      if (targetTid < store.getLastTid()) {
-        store.rewindTo(targetTid);
-      } else {
-        replay(store);
-      }
-      store.sync();
-      lastCommitTid = store.getLastTid();
-    }
+  /** Makes {@code state} the start of a new cluster. */
+  RestoredStore restoreInto(StateDirectory state) throws IOException {
+    RestoredStore store = restoreStore(state);
     state.startNewCluster(
-        checkpoint,
+        store.checkpoint(),
         new DataEnd(
             targetTid,
-            lastCommitTid,
+            store.lastCommitTid(),
             manifest.position().tid(),
             manifest.nextOid(),
             Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS),
             counter.acquireIndex()));
+    return store;
   }
 
-  private StateDirectory getBase() {
-    return new StateDirectory(archive.resolve(BackupManifest.BASE_DIRECTORY));
-  }
-
-  private void copyObjectFiles(StateDirectory state) throws IOException {
-    Path source = getBase().getObjectsDirectory();
-    Progress progress = new Progress("Restoring", manifest.baseFiles().size());
-    for (ArchiveFile file : manifest.baseFiles()) {
-      Path path = archive.resolve(file.name());
-      if (path.startsWith(source)) {
-        archive.verify(file);
-        DurableFiles.copyFile(path, state.getObjectsDirectory().resolve(source.relativize(path)));
-      } else if (path.equals(getBase().getCheckpointFile())) {
-        archive.verify(file);
+  /** Gives {@code state} a synced store at the target, and the checkpoint of the base. */
+  RestoredStore restoreStore(StateDirectory state) throws IOException {
+    List<Increment> increments =
+        manifest.readIncrements(repository, base.lastTid()).stream()
+            .filter(increment -> increment.afterTid() < targetTid)
+            .toList();
+    copyBaseFiles(state);
+    ReplicatedState checkpoint = state.readCheckpoint(manifest.position().databaseId());
+    FormatLevelException.checkLevel("The backup", checkpoint.getFormatLevel(), FormatLevels.MAX);
+    try (SegmentObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
+      long startNanos = System.nanoTime();
+      long replayedBytes = 0;
+      if (targetTid < store.getLastTid()) {
+        store.rewindTo(targetTid);
+      } else if (targetTid > store.getLastTid() && !increments.isEmpty()) {
+        checkTargetIsExact(increments.getLast(), store.getLastTid());
+        replayedBytes =
+            new IncrementReplay(repository, store, targetTid).replayIncrements(increments);
       }
-      progress.advance(1);
+      store.sync();
+      return new RestoredStore(
+          checkpoint,
+          store.getLastTid(),
+          replayedBytes,
+          Duration.ofNanos(System.nanoTime() - startNanos));
     }
   }
 
-  private void replay(ObjectStore store) throws IOException {
-    long baseTid = store.getLastTid();
-    for (Increment increment : manifest.increments()) {
-      long afterTid = Math.max(increment.afterTid(), baseTid);
-      if (afterTid >= targetTid) {
-        return;
-      }
-      if (!increment.exact() && targetTid < increment.lastTid()) {
-        throw new CommandException(
-            ExitCode.USAGE,
-            "--to: the backup has only the two ends of "
-                + formatRange(afterTid, increment.lastTid()));
-      }
-      increment.forEachCommit(archive, commit -> applyCommit(store, commit));
-      store.setHorizon(store.getLastTid());
+  private void checkTargetIsExact(Increment last, long storeTid) {
+    if (!last.exact() && targetTid < last.lastTid()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--to: the backup has only the two ends of "
+              + formatRange(Math.max(last.afterTid(), storeTid), last.lastTid()));
     }
   }
 
-  private void applyCommit(ObjectStore store, ArchivedCommit commit) {
-    if (commit.tid() <= store.getLastTid() || commit.tid() > targetTid) {
-      return;
-    }
-    List<WholeVersion> writes = new ArrayList<>();
-    List<Patch> patches = new ArrayList<>();
-    for (ArchivedObject object : commit.objects()) {
-      byte[] data = object.data();
-      if (data != null && object.kind() == ObjectKind.PATCH.getCode()) {
-        patches.add(Patch.decode(object.oid(), commit.tid(), data));
-        continue;
-      }
-      byte[] envelope =
-          data == null
-              ? null
-              : Compression.compress(
-                  Envelope.encode(
-                      ObjectKind.fromCode(object.kind()),
-                      data,
-                      object.references().getCount(),
-                      object.references().viewVarints(),
-                      object.referencesComplete()));
-      writes.add(WholeVersion.fromEnvelope(object.oid(), envelope));
-    }
-    store.apply(ChangeSet.fromVersions(commit.tid(), writes, patches));
+  private void copyBaseFiles(StateDirectory state) throws IOException {
+    List<BaseFile> files =
+        base.readFiles(repository).stream()
+            .filter(file -> isNeeded(state, state.path().resolve(file.path())))
+            .sorted(Comparator.comparingLong(file -> -file.file().sizeBytes()))
+            .toList();
+    DurableFiles.createDirectories(state.getObjectsDirectory());
+    Progress progress =
+        new Progress("Restoring", files.stream().mapToLong(file -> file.file().sizeBytes()).sum());
+    var _ =
+        Workers.mapItems(
+            files,
+            file -> {
+              SyncedFiles.writeFile(
+                  state.path().resolve(file.path()),
+                  output -> repository.copyFile(file.file(), output, progress::advance));
+              return file;
+            });
+  }
+
+  private static boolean isNeeded(StateDirectory state, Path file) {
+    return file.startsWith(state.getObjectsDirectory())
+        || file.equals(state.getCheckpointFile())
+        || file.equals(MirroredFiles.getMirror(state.getCheckpointFile()));
   }
 
   private static String formatRange(long firstTid, long lastTid) {

@@ -1,5 +1,6 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.operations.backup.Increment.DatedCommit;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
@@ -65,11 +66,7 @@ final class TimeTarget {
    */
   void addCommit(long tid, CommitTime time, long clientMicros) {
     long earlierMicros = Math.min(time.micros(), time.alternativeMicros());
-    boolean clientDiffers =
-        time.isKnown()
-            && clientMicros != 0
-            && (clientMicros < earlierMicros - CLIENT_TOLERANCE_MICROS
-                || clientMicros > earlierMicros + CLIENT_TOLERANCE_MICROS);
+    boolean clientDiffers = isDisputedByClient(time, clientMicros);
     if (time.isKnown() && time.micros() <= targetMicros) {
       lastBeforeByServerTid = tid;
     }
@@ -113,6 +110,38 @@ final class TimeTarget {
       lastBeforeTid = undecided ? lastBeforeTid : tid;
       highestMicros = disputed ? highestMicros : Math.max(highestMicros, latestMicros);
     }
+  }
+
+  /** Returns whether no clock contradicts {@code time}. */
+  static boolean isUndisputed(CommitTime time, long clientMicros) {
+    return time.isKnown()
+        && !time.isDisputed()
+        && !time.disputedByClient()
+        && !isDisputedByClient(time, clientMicros);
+  }
+
+  private static boolean isDisputedByClient(CommitTime time, long clientMicros) {
+    long earlierMicros = Math.min(time.micros(), time.alternativeMicros());
+    return time.isKnown()
+        && clientMicros != 0
+        && (clientMicros < earlierMicros - CLIENT_TOLERANCE_MICROS
+            || clientMicros > earlierMicros + CLIENT_TOLERANCE_MICROS);
+  }
+
+  /**
+   * Takes a run of commits with undisputed times that never decrease, if its two ends decide as all
+   * its commits would.
+   *
+   * @return false if the caller must add each commit
+   */
+  boolean tryAddRange(DatedCommit first, DatedCommit last) {
+    if (last.micros() > nowMicros
+        || (first.micros() <= targetMicros && targetMicros < last.micros())) {
+      return false;
+    }
+    addCommit(first.commitTid(), CommitTime.createExact(first.micros()), 0);
+    addCommit(last.commitTid(), CommitTime.createExact(last.micros()), 0);
+    return true;
   }
 
   /** Returns the TID of the first commit after the target, or 0. */

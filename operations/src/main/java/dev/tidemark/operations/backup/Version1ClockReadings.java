@@ -1,13 +1,13 @@
 package dev.tidemark.operations.backup;
 
+import dev.tidemark.operations.repository.BackupStorage;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,19 +22,16 @@ import java.util.zip.CRC32C;
  * servers' downtime earlier.
  */
 final class Version1ClockReadings {
-  static final String FILE_NAME = "clock-readings";
+  private static final String FILE_NAME = "clock-readings";
   private static final int LATEST_MICROS_OFFSET = 16;
   private static final int CHECKSUM_OFFSET = 25;
   private static final int READING_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
   private Version1ClockReadings() {}
 
-  /** Returns whether {@code file} shows that the TIDs near {@code targetMicros} are no times. */
-  static boolean hasDisagreement(Path file, long targetMicros) throws IOException {
-    if (Files.notExists(file)) {
-      return false;
-    }
-    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+  /** Returns whether the file shows that the TIDs near {@code targetMicros} are no times. */
+  static boolean hasDisagreement(BackupStorage storage, long targetMicros) throws IOException {
+    try (InputStream input = new BufferedInputStream(storage.openFile(FILE_NAME))) {
       ByteBuffer reading = ByteBuffer.allocate(READING_BYTES);
       boolean torn = false;
       long previousTid = 0;
@@ -46,7 +43,8 @@ final class Version1ClockReadings {
         }
         if (torn) {
           throw new CommandException(
-              ExitCode.CORRUPTION, file + " is damaged; give --to a TID instead of a time");
+              ExitCode.CORRUPTION,
+              storage.formatLocation(FILE_NAME) + " is damaged; give --to a TID instead of a time");
         }
         long tid = reading.getLong(0);
         long micros = reading.getLong(LATEST_MICROS_OFFSET);
@@ -65,6 +63,8 @@ final class Version1ClockReadings {
         previousTid = tid;
         previousMicros = micros;
       }
+      return false;
+    } catch (NoSuchFileException _) {
       return false;
     }
   }

@@ -1,7 +1,8 @@
 package dev.tidemark.operations.archive;
 
 import dev.tidemark.base.Invariant;
-import dev.tidemark.operations.backup.BackupManifest;
+import dev.tidemark.operations.backup.BackupSeeds;
+import dev.tidemark.operations.backup.StoredCommit;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.server.command.CommandException;
@@ -50,10 +51,7 @@ public final class ArchiveFuzzer {
         Arrays.copyOfRange(input, 1, input.length));
     try (Archive archive = Archive.openForReading(DIRECTORY)) {
       switch (kind) {
-        case 0 ->
-            BackupManifest.readFrom(archive)
-                .increments()
-                .forEach(increment -> Objects.requireNonNull(increment.file()));
+        case 0 -> BackupSeeds.readManifest(DIRECTORY);
         case 1 ->
             ExportManifest.readFrom(archive)
                 .parts()
@@ -61,7 +59,7 @@ public final class ArchiveFuzzer {
         case 2 ->
             archive.forEachRecord(
                 archive.describe(RECORDS),
-                BackupManifest.ArchivedCommit.class,
+                StoredCommit.Version3Commit.class,
                 commit -> commit.objects().forEach(ArchiveFuzzer::useObject));
         default ->
             archive.forEachRecord(
@@ -79,15 +77,7 @@ public final class ArchiveFuzzer {
     HistoryPosition position = new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5);
     List<byte[]> seeds = new ArrayList<>();
     try (Archive archive = Archive.openForWriting(DIRECTORY)) {
-      archive.writeManifest(
-          new BackupManifest(
-              BackupManifest.FORMAT,
-              List.of(file),
-              List.of(new BackupManifest.Increment(1, 5, true, file)),
-              1,
-              position,
-              10,
-              5));
+      archive.writeManifest(BackupSeeds.createOldManifest(position, file));
       seeds.add(readSeed(0, MANIFEST));
       archive.writeManifest(
           new ExportManifest(
@@ -106,7 +96,7 @@ public final class ArchiveFuzzer {
       }
       archive.writeRecords(
           RECORDS,
-          sink -> sink.accept(new BackupManifest.ArchivedCommit(5, List.of(object), new byte[0])));
+          sink -> sink.accept(new StoredCommit.Version3Commit(5, List.of(object), new byte[0])));
       seeds.add(readSeed(2, RECORDS));
       archive.writeRecords(RECORDS, sink -> List.of(object, object).forEach(sink));
       seeds.add(readSeed(3, RECORDS));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
-import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.CommandException;
@@ -55,7 +54,7 @@ class BackupIntegrityTest {
   @Test
   void backupFailsIfAnyListedFileIsMissingOrDamaged() throws IOException {
     createBaseAndIncrement();
-    for (ArchiveFile file : readManifest().listFiles()) {
+    for (ArchiveFile file : TestBackups.listFiles(backup)) {
       Path path = backup.resolve(file.name());
       byte[] content = Files.readAllBytes(path);
       Files.delete(path);
@@ -75,8 +74,8 @@ class BackupIntegrityTest {
   void restoreRefusesATruncationOfAnyFileThatItNeeds() throws IOException {
     createBaseAndIncrement();
     List<String> names = new ArrayList<>(List.of("manifest.json"));
-    readManifest().listFiles().forEach(file -> names.add(file.name()));
-    names.removeIf(name -> name.matches("base/(?!objects/|checkpoint).*"));
+    TestBackups.listFiles(backup).forEach(file -> names.add(file.name()));
+    names.removeIf(name -> name.matches("base/(?!objects/|.*checkpoint).*"));
     for (String name : names) {
       Path path = backup.resolve(name);
       byte[] content = Files.readAllBytes(path);
@@ -151,7 +150,7 @@ class BackupIntegrityTest {
   @Test
   void noClusterIsCreatedInTheDirectoryOfAFailedRestore() throws IOException {
     createBaseAndIncrement();
-    Path increment = backup.resolve(readManifest().increments().getLast().file().name());
+    Path increment = backup.resolve(TestBackups.readIncrements(backup).getLast().file().name());
     Path hidden = Files.move(increment, directory.resolve("hidden"));
 
     runRestore().assertFailure(ExitCode.CORRUPTION, "missing");
@@ -202,9 +201,7 @@ class BackupIntegrityTest {
   }
 
   private BackupManifest readManifest() throws IOException {
-    try (Archive archive = Archive.openForReading(backup)) {
-      return BackupManifest.readFrom(archive);
-    }
+    return TestBackups.readManifest(backup);
   }
 
   private CommandOutcome runBackup() {

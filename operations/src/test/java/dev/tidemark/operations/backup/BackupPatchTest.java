@@ -7,16 +7,15 @@ import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.TreeEntry;
@@ -56,19 +55,19 @@ class BackupPatchTest {
             .isZero();
       }
 
-      try (Archive archive = Archive.openForReading(directory.resolve("backup"))) {
-        BackupManifest manifest = BackupManifest.readFrom(archive);
-        List<ArchivedObject> objects = new ArrayList<>();
-        for (Increment increment : manifest.increments()) {
-          increment.forEachCommit(archive, commit -> objects.addAll(commit.objects()));
+      try (Repository repository = TestBackups.openRepository(directory.resolve("backup"))) {
+        BackupManifest manifest = BackupManifest.readFrom(repository);
+        List<StoredVersion> objects = new ArrayList<>();
+        for (Increment increment : manifest.readIncrements(repository, 0)) {
+          increment.forEachCommit(repository, commit -> objects.addAll(commit.versions()));
         }
         assertThat(objects)
-            .filteredOn(object -> object.kind() == ObjectKind.PATCH.getCode())
+            .filteredOn(object -> Patch.isWrapped(object.envelope()))
             .hasSizeGreaterThan(objects.size() * 2 / 3);
 
         for (int index : List.of(70, 149, 150, 333, 449)) {
           StateDirectory state = new StateDirectory(directory.resolve("restored-" + index));
-          new StateRestorer(archive, manifest, tids.get(index)).restoreInto(state);
+          new StateRestorer(repository, manifest, tids.get(index)).restoreInto(state);
           assertRestored(state, server.getServer().getReplica().getStore(), tids.get(index));
         }
       }

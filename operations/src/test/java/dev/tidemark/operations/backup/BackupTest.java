@@ -8,10 +8,10 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.CommandOutcome;
-import dev.tidemark.operations.archive.Archive;
-import dev.tidemark.operations.archive.ArchivedObject;
-import dev.tidemark.operations.backup.BackupManifest.ArchivedCommit;
-import dev.tidemark.operations.backup.BackupManifest.Increment;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -61,7 +61,7 @@ class BackupTest {
   void followingBackupExitsAtDamageToAnEarlierFile() throws Exception {
     Path backup = directory.resolve("backup");
     assertThat(runBackup()).isZero();
-    long firstTid = BackupManifest.readFrom(Archive.openForReading(backup)).position().tid();
+    long firstTid = TestBackups.readManifest(backup).position().tid();
     storeText(TidemarkClient.ROOT_OID, "increment");
     FutureTask<CommandOutcome> run =
         new FutureTask<>(
@@ -77,11 +77,14 @@ class BackupTest {
     try {
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(
-              () ->
-                  BackupManifest.readFrom(Archive.openForReading(backup)).position().tid()
-                      > firstTid);
-      Path file = backup.resolve("base/checkpoint");
+          .until(() -> TestBackups.readManifest(backup).position().tid() > firstTid);
+      Path file =
+          backup.resolve(
+              TestBackups.listFiles(backup).stream()
+                  .map(ArchiveFile::name)
+                  .filter(name -> name.endsWith("checkpoint"))
+                  .findFirst()
+                  .orElseThrow());
       byte[] content = Files.readAllBytes(file);
       content[0] ^= 1;
       Files.write(file, content, StandardOpenOption.WRITE);
@@ -120,11 +123,11 @@ class BackupTest {
     assertThat(runBackup()).isZero();
     StateDirectory state = new StateDirectory(directory.resolve("restored"));
 
-    try (Archive archive = Archive.openForReading(directory.resolve("backup"))) {
-      BackupManifest manifest = BackupManifest.readFrom(archive);
+    try (Repository repository = TestBackups.openRepository(directory.resolve("backup"))) {
+      BackupManifest manifest = BackupManifest.readFrom(repository);
       storeText(TidemarkClient.ROOT_OID, "during the restore");
       assertThat(runBackup()).isZero();
-      new StateRestorer(archive, manifest, targetTid).restoreInto(state);
+      new StateRestorer(repository, manifest, targetTid).restoreInto(state);
     }
 
     try (ObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
@@ -133,7 +136,7 @@ class BackupTest {
   }
 
   @Test
-  void catchesUpInIncrementsOfWholeCommitsThatSpanPages() throws IOException {
+  void catchesUpInIncrementsOfWholeCommitsThatSpanPages() throws Exception {
     assertThat(runBackup()).isZero();
     int objectCount = 100;
     long firstOid = client.allocateOids(objectCount);
@@ -149,19 +152,22 @@ class BackupTest {
     Commands.createCommandLine(options).parseArgs("--servers", server.getAddress());
 
     try (Cluster cluster = new Cluster(options, "backup");
-        Archive archive = Archive.openForWriting(directory.resolve("backup"))) {
-      List<Increment> increments = new BackupWriter(cluster, archive, 1).update().increments();
-
+        Repository repository = TestBackups.openRepository(directory.resolve("backup"));
+        ManifestWriter manifestWriter = new ManifestWriter(repository);
+        IncrementWriter writer = new IncrementWriter(cluster, manifestWriter, 1)) {
+      writer.addIncrements();
+      List<Increment> increments = TestBackups.readIncrements(directory.resolve("backup"));
       assertThat(increments).extracting(Increment::lastTid).isEqualTo(tids);
       for (int round = 0; round < tids.size(); round++) {
-        List<ArchivedCommit> commits = new ArrayList<>();
-        archive.forEachRecord(increments.get(round).file(), ArchivedCommit.class, commits::add);
-        assertThat(commits).extracting(ArchivedCommit::tid).containsExactly(tids.get(round));
-        List<ArchivedObject> objects = commits.getFirst().objects();
+        List<StoredCommit> commits = new ArrayList<>();
+        increments.get(round).forEachCommit(repository, commits::add);
+        assertThat(commits).extracting(StoredCommit::tid).containsExactly(tids.get(round));
+        List<StoredVersion> objects = commits.getFirst().versions();
         assertThat(objects).hasSize(objectCount);
         for (int index = 0; index < objectCount; index++) {
           assertThat(objects.get(index).oid()).isEqualTo(firstOid + index);
-          assertThat(objects.get(index).data()).isEqualTo(createData(round, index));
+          assertThat(Envelope.getData(objects.get(index).envelope()))
+              .isEqualTo(createData(round, index));
         }
       }
     }

@@ -14,7 +14,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.TestTimes;
-import dev.tidemark.operations.archive.Archive;
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.CertificateAuthority;
@@ -354,9 +354,9 @@ class RestoreTest {
   void killedRestoreIsNotCounted(@TempDir Path stateDirectory, @TempDir Path crashImage)
       throws IOException {
     createBackup();
-    try (Archive archive = Archive.openForReading(backup)) {
-      BackupManifest manifest = BackupManifest.readFrom(archive);
-      StateRestorer restorer = new StateRestorer(archive, manifest, manifest.position().tid());
+    try (Repository repository = TestBackups.openRepository(backup)) {
+      BackupManifest manifest = BackupManifest.readFrom(repository);
+      StateRestorer restorer = new StateRestorer(repository, manifest, manifest.position().tid());
       try (RestoreCounter _ = restorer.getCounter()) {
         restorer.restoreInto(new StateDirectory(stateDirectory));
         for (Path file : FileTrees.listFiles(backup)) {
@@ -449,8 +449,12 @@ class RestoreTest {
     TidemarkClientBuilder builder = createServer(restored);
     InstantSource clock = InstantSource.fixed(Instant.now().plus(Duration.ofHours(1)));
 
-    try (TidemarkServer _ = startServer(otherCluster, clock);
-        TidemarkServer _ = startServer(restored, clock);
+    // Both start an epoch at that time. Afterwards their TIDs are ahead of the clock, and dense.
+    startServer(otherCluster, clock).close();
+    startServer(restored, clock).close();
+
+    try (TidemarkServer _ = startServer(otherCluster, InstantSource.system());
+        TidemarkServer _ = startServer(restored, InstantSource.system());
         TidemarkClient otherClient = otherBuilder.connect();
         TidemarkClient client = builder.connect()) {
       long otherTid = storeRoot(otherClient);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.operations.repository.DirectoryStorage;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.server.command.CommandException;
 import java.io.IOException;
@@ -148,17 +149,17 @@ class TimeTargetTest {
   void version1ReadingsRevealAClockThatWasAhead() throws IOException {
     Path file = writeReadings(1000, 1000, 2000, 2000, 2700, 2100, 2700, 2400, 3000, 3000);
 
-    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(1500))).isFalse();
-    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(2200))).isTrue();
-    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(2800))).isFalse();
+    assertThat(hasDisagreement(file, toMicros(1500))).isFalse();
+    assertThat(hasDisagreement(file, toMicros(2200))).isTrue();
+    assertThat(hasDisagreement(file, toMicros(2800))).isFalse();
   }
 
   @Test
   void version1ReadingsRevealAClockThatWasBehind() throws IOException {
     Path file = writeReadings(1000, 1000, 1001, 1100, 1002, 1200, 1300, 1300);
 
-    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(900))).isFalse();
-    assertThat(Version1ClockReadings.hasDisagreement(file, toMicros(1050))).isTrue();
+    assertThat(hasDisagreement(file, toMicros(900))).isFalse();
+    assertThat(hasDisagreement(file, toMicros(1050))).isTrue();
   }
 
   @Test
@@ -166,13 +167,12 @@ class TimeTargetTest {
     Path file = writeReadings(1000, 1000, 2000, 2000);
     byte[] content = Files.readAllBytes(file);
     content[content.length - 1] ^= 1;
-    assertThat(Version1ClockReadings.hasDisagreement(Files.write(file, content), 0)).isFalse();
+    assertThat(hasDisagreement(Files.write(file, content), 0)).isFalse();
 
     content[content.length - 1] ^= 1;
     content[3] ^= 1;
     Files.write(file, content);
-    assertThatThrownBy(() -> Version1ClockReadings.hasDisagreement(file, 0))
-        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> hasDisagreement(file, 0)).hasMessageContaining("damaged");
   }
 
   private Path writeReadings(long... tidsAndTimes) throws IOException {
@@ -187,10 +187,15 @@ class TimeTargetTest {
       checksum.update(content.array(), content.position() - 25, 25);
       content.putInt((int) checksum.getValue());
     }
-    return Files.write(directory.resolve(Version1ClockReadings.FILE_NAME), content.array());
+    return Files.write(directory.resolve("clock-readings"), content.array());
   }
 
   private static long toMicros(long seconds) {
     return TimeUnit.SECONDS.toMicros(seconds);
+  }
+
+  private static boolean hasDisagreement(Path file, long targetMicros) throws IOException {
+    return Version1ClockReadings.hasDisagreement(
+        new DirectoryStorage(file.getParent()), targetMicros);
   }
 }

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.socket.PortAccess;
@@ -45,7 +46,11 @@ final class MonitoringServer implements AutoCloseable {
   private final Supplier<ServerCore> core;
 
   MonitoringServer(
-      String address, PortAccess access, Supplier<ServerStatus> status, Supplier<ServerCore> core)
+      String address,
+      PortAccess access,
+      Supplier<ServerStatus> status,
+      Supplier<ServerCore> core,
+      BackupService backups)
       throws IOException {
     this.core = core;
     this.access = access;
@@ -56,7 +61,7 @@ final class MonitoringServer implements AutoCloseable {
     } catch (BindException failure) {
       throw new IOException("Cannot listen on " + address + ": " + failure.getMessage(), failure);
     }
-    metrics = new ServerMetrics(status, core, credentials);
+    metrics = new ServerMetrics(status, core, backups, credentials);
     server.createContext("/", this::handleRequest);
     // The JDK's server rethrows an Error, such as the stack overflow from a deeply nested
     // certificate, and closes that connection at maxReqTime. The default handler stops the server.

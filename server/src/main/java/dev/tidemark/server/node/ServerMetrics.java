@@ -1,6 +1,7 @@
 package dev.tidemark.server.node;
 
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.session.ClientStatus;
@@ -60,6 +61,7 @@ final class ServerMetrics implements AutoCloseable {
   ServerMetrics(
       Supplier<ServerStatus> status,
       Supplier<ServerCore> core,
+      BackupService backups,
       @Nullable TlsCredentials credentials) {
     this.status = status;
     this.core = core;
@@ -67,6 +69,10 @@ final class ServerMetrics implements AutoCloseable {
     registerStatusGauges();
     registerCounters();
     registerFlowControlMeters();
+    addGauge(
+        "backup.age.seconds",
+        "The time since the last reported backup held every commit; +Inf if none has reported",
+        _ -> backups.getAgeSeconds());
     if (credentials != null) {
       addGauge(
           "certificate.expiry.timestamp.seconds",

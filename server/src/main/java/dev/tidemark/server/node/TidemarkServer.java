@@ -185,7 +185,12 @@ public final class TidemarkServer implements AutoCloseable {
       resources.add(earlyListener == null ? listen.get() : earlyListener);
       if (metricsAddress != null) {
         resources.add(
-            new MonitoringServer(metricsAddress, access, status::getStatus, this::getCore));
+            new MonitoringServer(
+                metricsAddress,
+                access,
+                status::getStatus,
+                this::getCore,
+                replicaHolder.getBackupService()));
       }
     } catch (IOException | RuntimeException startFailure) {
       resources.close();

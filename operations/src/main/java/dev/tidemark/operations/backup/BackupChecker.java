@@ -1,0 +1,180 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.operations.Parallel;
+import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds damage in a backup without reading all of it. Each check compares the presence and size of
+ * every file, and the checksums of a sample that continues the previous one.
+ */
+final class BackupChecker implements AutoCloseable {
+  static final long SAMPLE_BYTES = 256 << 20;
+
+  private static final int READ_CONCURRENCY = 8;
+  private static final long BYTES_PER_SECOND = 32L << 20;
+  private static final Duration MIN_LOCAL_INTERVAL = Duration.ofSeconds(5);
+
+  /** An object store scrubs its own disks, and charges for each read. */
+  private static final Duration REMOTE_INTERVAL = Duration.ofHours(1);
+
+  /** Listing millions of files takes at most a tenth of the time. */
+  private static final int IDLE_FACTOR = 10;
+
+  private final ManifestWriter writer;
+  private final Repository repository;
+  private final Thread thread =
+      Thread.ofPlatform().name("tidemark-backup-checker").daemon().unstarted(this::repeatChecks);
+  private volatile @Nullable RuntimeException failure;
+
+  BackupChecker(ManifestWriter writer) {
+    this.writer = writer;
+    repository = writer.getRepository();
+  }
+
+  static CommandException addAdvice(CommandException failure) {
+    return failure.getExitCode() != ExitCode.CORRUPTION
+        ? failure
+        : new CommandException(
+            ExitCode.CORRUPTION,
+            failure.getMessage()
+                + ". The backup cannot be restored completely; start one in a new directory or prefix",
+            failure);
+  }
+
+  /** Reads whole files until they reach {@code sampleBytes}, and returns their size. */
+  long checkFiles(long sampleBytes) throws IOException {
+    try {
+      List<ArchiveFile> files = listFiles();
+      Map<String, Long> sizesByName = repository.getStorage().listFiles();
+      Map<ArchiveFile, CommandException> damageByFile = new ConcurrentHashMap<>();
+      for (ArchiveFile file : files) {
+        try {
+          repository.checkSize(file, sizesByName.get(file.name()));
+        } catch (CommandException damage) {
+          damageByFile.put(file, damage);
+        }
+      }
+      List<ArchiveFile> sample = selectSample(files, sampleBytes);
+      long sizeBytes = sample.stream().mapToLong(ArchiveFile::sizeBytes).sum();
+      Progress progress = new Progress("Verifying", sizeBytes);
+      Parallel.map(
+              sample.stream(), READ_CONCURRENCY, file -> verifyFile(file, progress, damageByFile))
+          .forEach(_ -> {});
+      // Meanwhile the writer may have dropped and deleted a file.
+      for (ArchiveFile file : damageByFile.isEmpty() ? List.<ArchiveFile>of() : listFiles()) {
+        CommandException damage = damageByFile.get(file);
+        if (damage != null) {
+          throw damage;
+        }
+      }
+      if (!sample.isEmpty()) {
+        writer.setVerifiedName(sample.getLast().name());
+      }
+      return sizeBytes;
+    } catch (CommandException damage) {
+      throw addAdvice(damage);
+    }
+  }
+
+  private ArchiveFile verifyFile(
+      ArchiveFile file, Progress progress, Map<ArchiveFile, CommandException> damageByFile) {
+    try {
+      repository.verifyFile(file, progress::advance);
+    } catch (IOException unreadable) {
+      damageByFile.put(file, repository.createDamageError(file, unreadable.toString()));
+    } catch (CommandException damage) {
+      if (damage.getExitCode() != ExitCode.CORRUPTION) {
+        throw damage;
+      }
+      damageByFile.put(file, damage);
+    }
+    return file;
+  }
+
+  /**
+   * The writer deletes the pages of the lists that it has dropped, so a failure is repeated once.
+   */
+  private List<ArchiveFile> listFiles() {
+    try {
+      return listNeededFiles();
+    } catch (CommandException _) {
+      return listNeededFiles();
+    }
+  }
+
+  private List<ArchiveFile> listNeededFiles() {
+    return writer.getManifest().listFiles(repository);
+  }
+
+  private List<ArchiveFile> selectSample(List<ArchiveFile> files, long sampleBytes) {
+    String verifiedName = writer.getVerifiedName();
+    List<ArchiveFile> ordered = new ArrayList<>(files);
+    ordered.sort(
+        Comparator.comparing((ArchiveFile file) -> file.name().compareTo(verifiedName) <= 0)
+            .thenComparing(ArchiveFile::name));
+    int count = 0;
+    for (long sizeBytes = 0; count < ordered.size() && sizeBytes < sampleBytes; count++) {
+      sizeBytes += ordered.get(count).sizeBytes();
+    }
+    return ordered.subList(0, count);
+  }
+
+  /** Repeats the check on a thread of its own, for a following backup. */
+  void startChecks() {
+    thread.start();
+  }
+
+  /** Throws if that thread has found damage. */
+  void checkNoDamage() {
+    RuntimeException found = failure;
+    if (found != null) {
+      throw found;
+    }
+  }
+
+  private void repeatChecks() {
+    Duration minInterval =
+        repository.getStorage().isRemote() ? REMOTE_INTERVAL : MIN_LOCAL_INTERVAL;
+    try {
+      for (Duration interval = minInterval; failure == null; ) {
+        Thread.sleep(interval);
+        long startNanos = System.nanoTime();
+        Duration readTime = Duration.ofSeconds(runBackgroundCheck()).dividedBy(BYTES_PER_SECOND);
+        Duration idleTime = Duration.ofNanos(IDLE_FACTOR * (System.nanoTime() - startNanos));
+        interval = Collections.max(List.of(minInterval, readTime, idleTime));
+      }
+    } catch (InterruptedException _) {
+      // The backup has ended.
+    }
+  }
+
+  private long runBackgroundCheck() {
+    try {
+      return checkFiles(SAMPLE_BYTES);
+    } catch (IOException unreadable) {
+      failure = new UncheckedIOException(unreadable);
+    } catch (RuntimeException found) {
+      failure = BackupWriter.isTransient(found) ? null : found;
+    }
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,222 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.operations.Parallel;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.backup.BackupManifest.WriterLease;
+import dev.tidemark.operations.repository.BackupStorage;
+import dev.tidemark.operations.repository.BackupStorage.Revision;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one writer of a backup's manifest. Three rules keep a backup intact although an earlier
+ * writer may still run, and none depends on a clock:
+ *
+ * <ul>
+ *   <li>The manifest is replaced only on the condition that this writer wrote or read it last.
+ *   <li>No file name is written twice, and a manifest lists only the files of its predecessor and
+ *       new ones of its writer.
+ *   <li>A file is deleted only after a replacement that does not list it, and followed its
+ *       creation.
+ * </ul>
+ *
+ * <p>A directory's lock refuses a second writer. On S3 the manifest names its writer, who rewrites
+ * it regularly; another process takes over only after {@link #LEASE_TIMEOUT} without a change.
+ * Thread-safe.
+ */
+final class ManifestWriter implements AutoCloseable {
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int DELETE_CONCURRENCY = 16;
+
+  /** Computes the next manifest. It may write pages. */
+  interface Update {
+    BackupManifest applyTo(BackupManifest manifest) throws IOException;
+  }
+
+  private final Repository repository;
+  private final BackupStorage storage;
+  private final String id = UUID.randomUUID().toString();
+  private final ScheduledExecutorService renewalTimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tidemark-backup-lease").daemon().factory());
+  private volatile @Nullable BackupManifest manifest;
+  private volatile String verifiedName = "";
+  private @Nullable String tag;
+  private long writeCount;
+  private long lastWriteNanos;
+  private boolean holdsLease;
+
+  /** Becomes the writer of the backup in {@code repository}, or of a new one if that is empty. */
+  ManifestWriter(Repository repository) throws IOException, InterruptedException {
+    this.repository = repository;
+    storage = repository.getStorage();
+    storage.prepareForWriting();
+    Revision revision = repository.findManifest();
+    if (revision != null) {
+      revision = storage.isRemote() ? awaitLease(revision) : revision;
+      BackupManifest present = BackupManifest.decode(repository, revision);
+      manifest = present;
+      tag = revision.tag();
+      verifiedName = present.verifiedName();
+    } else if (storage.isRemote() && !storage.listFiles().isEmpty()) {
+      throw new CommandException(
+          ExitCode.IN_USE,
+          storage.formatLocation("") + " is not empty and has no " + Repository.MANIFEST);
+    }
+    if (storage.isRemote()) {
+      long intervalMillis = RENEWAL_INTERVAL.toMillis() / 2;
+      var _ =
+          renewalTimer.scheduleWithFixedDelay(
+              this::renewLease, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private Revision awaitLease(Revision first) throws IOException, InterruptedException {
+    Revision latest = first;
+    for (long count = LEASE_TIMEOUT.dividedBy(POLL_INTERVAL); count > 0; count--) {
+      if (BackupManifest.decode(repository, latest).writer().id().isEmpty()) {
+        return latest;
+      }
+      if (!latest.tag().equals(first.tag())) {
+        throw createConflictError();
+      }
+      Thread.sleep(POLL_INTERVAL);
+      latest = Objects.requireNonNullElse(repository.findManifest(), latest);
+    }
+    return first;
+  }
+
+  Repository getRepository() {
+    return repository;
+  }
+
+  @Nullable BackupManifest findManifest() {
+    return manifest;
+  }
+
+  BackupManifest getManifest() {
+    BackupManifest present = manifest;
+    if (present == null) {
+      throw BackupManifest.createMissingError(repository);
+    }
+    return present;
+  }
+
+  String getVerifiedName() {
+    return verifiedName;
+  }
+
+  /** The next write saves it. */
+  void setVerifiedName(String name) {
+    verifiedName = name;
+  }
+
+  synchronized BackupManifest updateManifest(Update update) throws IOException {
+    return replaceManifest(update.applyTo(getManifest()));
+  }
+
+  synchronized BackupManifest replaceManifest(BackupManifest updated) throws IOException {
+    writeManifest(updated, id);
+    return getManifest();
+  }
+
+  private void writeManifest(BackupManifest updated, String writerId) throws IOException {
+    BackupManifest leased =
+        updated.withWriter(new WriterLease(writerId, ++writeCount), verifiedName);
+    String newTag = repository.tryReplaceManifest(leased, tag);
+    if (newTag == null) {
+      // A write of this process may have succeeded without an answer.
+      Revision stored = repository.findManifest();
+      if (stored != null && BackupManifest.decode(repository, stored).writer().id().equals(id)) {
+        newTag = repository.tryReplaceManifest(leased, stored.tag());
+      }
+    }
+    holdsLease = newTag != null;
+    if (newTag == null) {
+      throw createConflictError();
+    }
+    tag = newTag;
+    manifest = leased;
+    lastWriteNanos = System.nanoTime();
+  }
+
+  private synchronized void renewLease() {
+    try {
+      if (holdsLease && System.nanoTime() - lastWriteNanos >= RENEWAL_INTERVAL.toNanos()) {
+        writeManifest(getManifest(), id);
+      }
+    } catch (IOException | RuntimeException _) {
+      // The next update reports a failure that lasts.
+    }
+  }
+
+  /**
+   * Takes the lease, and deletes what interrupted writes have left. No other thread of this process
+   * may be writing files.
+   */
+  void deleteUnlistedFiles() throws IOException {
+    Set<String> names = new HashSet<>(storage.listFiles().keySet());
+    BackupManifest written = updateManifest(present -> present);
+    try {
+      written.listFiles(repository).forEach(file -> names.remove(file.name()));
+    } catch (CommandException failure) {
+      throw BackupChecker.addAdvice(failure);
+    }
+    deleteNames(names.stream().filter(FileNames::isDataFile));
+    storage.discardUploads(FileNames::isDataFile);
+  }
+
+  /** Deletes files that the last written manifest has dropped, or never listed. */
+  void deleteFiles(Collection<ArchiveFile> files) {
+    deleteNames(files.stream().map(ArchiveFile::name));
+  }
+
+  private void deleteNames(Stream<String> names) {
+    Parallel.map(
+            names,
+            DELETE_CONCURRENCY,
+            name -> {
+              storage.deleteFile(name);
+              return name;
+            })
+        .forEach(_ -> {});
+  }
+
+  private CommandException createConflictError() {
+    return new CommandException(
+        ExitCode.IN_USE,
+        "%s is in use: another process has changed or deleted its %s"
+            .formatted(storage.formatLocation(""), Repository.MANIFEST));
+  }
+
+  /** Releases the lease, so that the next writer need not wait. */
+  @Override
+  public void close() {
+    renewalTimer.shutdownNow();
+    synchronized (this) {
+      try {
+        if (holdsLease && storage.isRemote()) {
+          writeManifest(getManifest(), "");
+        }
+      } catch (IOException | RuntimeException _) {
+        // The lease expires.
+      }
+      holdsLease = false;
+    }
+  }
+}

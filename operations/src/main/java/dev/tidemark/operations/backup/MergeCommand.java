@@ -1,0 +1,129 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.base.io.Disk;
+import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.operations.Progress;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.operations.repository.RepositoryOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.config.PrivateFiles;
+import dev.tidemark.server.directory.DirectoryLock;
+import dev.tidemark.server.directory.StateDirectory;
+import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.FileChangeLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Adds a base at a backup's end, from its last base and its increments, without a server. */
+@Command(
+    name = "merge-backup",
+    description =
+        "Merge a backup's increments into a new base, so that a restore need not replay them.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class MergeCommand implements Callable<Integer> {
+  private static final String STATE_DIRECTORY = "tidemark-merge";
+
+  record Result(long firstTid, long lastTid) {}
+
+  @Mixin private OutputOptions output;
+  @Mixin private RepositoryOptions repositoryOptions;
+
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "DIRECTORY|URL",
+      description = "The backup: a directory, or s3://BUCKET/PREFIX.")
+  private String location;
+
+  @Option(
+      names = "--work-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description =
+          "Has room for one restored server, in its subdirectory " + STATE_DIRECTORY + ".")
+  private Path workDirectory;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description =
+          "Afterwards delete what no restore to a time in this period needs; with 0s, all but the new base. Default: delete nothing.")
+  private @Nullable Duration retention;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Repository repository = repositoryOptions.openRepository(location)) {
+      // A mistyped directory must not be created.
+      BackupManifest.readFrom(repository).getOldestBase();
+      try (ManifestWriter writer = new ManifestWriter(repository)) {
+        writer.deleteUnlistedFiles();
+        long lastTid = writer.getManifest().position().tid();
+        if (writer.getManifest().bases().getLast().lastTid() < lastTid) {
+          mergeIncrements(writer);
+        }
+        if (retention != null) {
+          Retention.deleteExpiredFiles(writer, retention, Instant.now());
+        }
+        output.printResult(
+            new Result(writer.getManifest().getOldestBase().firstTid(), lastTid),
+            () -> "The newest base holds every commit through TID %s.".formatted(lastTid));
+      }
+    }
+    return ExitCode.SUCCESS.getCode();
+  }
+
+  private void mergeIncrements(ManifestWriter writer) throws IOException {
+    Repository repository = writer.getRepository();
+    BackupManifest manifest = writer.getManifest();
+    long lastTid = manifest.position().tid();
+    Path directory = workDirectory.resolve(STATE_DIRECTORY);
+    PrivateFiles.createDirectory(directory);
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      StateDirectory state = new StateDirectory(directory.resolve("state"));
+      Disk.SYSTEM.deleteTree(state.path());
+      try {
+        var _ = new StateRestorer(repository, manifest, lastTid).restoreStore(state);
+        try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), lastTid)) {
+          changeLog.sync();
+        }
+        Base base =
+            new Base(lastTid, lastTid, manifest.updateTimeMicros(), uploadFiles(repository, state));
+        writer.updateManifest(present -> present.addBase(base));
+        writer.deleteFiles(BackupManifest.listBaseFiles(repository, manifest.pendingFiles()));
+      } finally {
+        Disk.SYSTEM.deleteTree(directory);
+      }
+    }
+  }
+
+  private static PagedList<BaseFile> uploadFiles(Repository repository, StateDirectory state)
+      throws IOException {
+    List<Path> files = FileTrees.listFiles(state.path());
+    Progress progress =
+        new Progress("Copying", files.stream().mapToLong(file -> file.toFile().length()).sum());
+    List<BaseFile> uploaded =
+        Workers.mapItems(
+            files,
+            file -> {
+              String path = state.path().relativize(file).toString();
+              ArchiveFile stored =
+                  repository.writeFile(
+                      FileNames.createBaseName(path), out -> Files.copy(file, out));
+              progress.advance(Files.size(file));
+              return new BaseFile(path, "", stored);
+            });
+    return PagedList.<BaseFile>createEmpty().addItems(repository, uploaded);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tidemark.operations.repository;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A backup under a prefix of an S3 bucket, whose store must support conditional writes. */
+final class S3Storage implements BackupStorage {
+  /** The condition failed, or a concurrent conditional write is in progress. */
+  private static final Set<Integer> CONFLICT_STATUS_CODES = Set.of(409, 412);
+
+  private final S3Bucket bucket;
+  private final String prefix;
+
+  /** {@code prefix} is empty or ends with a slash. */
+  S3Storage(S3Bucket bucket, String prefix) {
+    this.bucket = bucket;
+    this.prefix = prefix;
+  }
+
+  @Override
+  public String formatLocation(String name) {
+    return bucket.formatUrl(prefix + name);
+  }
+
+  @Override
+  public boolean isRemote() {
+    return true;
+  }
+
+  /** Some stores would create a mistyped bucket at the first write. */
+  @Override
+  public void prepareForWriting() throws IOException {
+    var _ =
+        bucket.runCall(
+            "",
+            client ->
+                client.listObjectsV2(
+                    list -> list.bucket(bucket.getName()).prefix(prefix).maxKeys(1)));
+  }
+
+  /** An interrupted upload stays until {@link #discardUploads}, since its store may be down. */
+  @Override
+  public void writeFile(String name, ContentWriter writer) throws IOException {
+    S3Upload upload = new S3Upload(bucket, prefix + name);
+    writer.writeTo(upload);
+    upload.completeUpload();
+  }
+
+  @Override
+  public InputStream openFile(String name) throws IOException {
+    return new S3Download(bucket, prefix + name);
+  }
+
+  @Override
+  public Map<String, Long> listFiles() throws IOException {
+    return bucket.runCall(
+        prefix,
+        client ->
+            client
+                .listObjectsV2Paginator(request -> request.bucket(bucket.getName()).prefix(prefix))
+                .contents()
+                .stream()
+                .filter(object -> !object.key().endsWith("/"))
+                .collect(Collectors.toMap(object -> getName(object.key()), S3Object::size)));
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    String key = prefix + name;
+    var _ =
+        bucket.runCall(
+            key,
+            client -> client.deleteObject(request -> request.bucket(bucket.getName()).key(key)));
+  }
+
+  @Override
+  public void discardUploads(Predicate<String> nameFilter) throws IOException {
+    List<MultipartUpload> uploads =
+        bucket.runCall(
+            prefix,
+            client ->
+                client
+                    .listMultipartUploadsPaginator(
+                        request -> request.bucket(bucket.getName()).prefix(prefix))
+                    .uploads()
+                    .stream()
+                    .filter(upload -> nameFilter.test(getName(upload.key())))
+                    .toList());
+    for (MultipartUpload upload : uploads) {
+      abortUpload(upload);
+    }
+  }
+
+  private void abortUpload(MultipartUpload upload) throws IOException {
+    var _ =
+        bucket.runCall(
+            upload.key(),
+            client -> {
+              try {
+                client.abortMultipartUpload(
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(upload.key())
+                            .uploadId(upload.uploadId()));
+                return true;
+              } catch (NoSuchUploadException _) {
+                return false;
+              }
+            });
+  }
+
+  @Override
+  public boolean fileExists(String name) throws IOException {
+    return findRevision(name) != null;
+  }
+
+  @Override
+  public boolean tryCreateMarker(String name) throws IOException {
+    return tryReplaceFile(name, new byte[0], null) != null;
+  }
+
+  @Override
+  public @Nullable Revision findRevision(String name) throws IOException {
+    String key = prefix + name;
+    return bucket
+        .runCall(
+            key,
+            client -> {
+              try {
+                ResponseBytes<GetObjectResponse> object =
+                    client.getObjectAsBytes(request -> request.bucket(bucket.getName()).key(key));
+                return Optional.of(new Revision(object.asByteArray(), object.response().eTag()));
+              } catch (NoSuchKeyException _) {
+                return Optional.<Revision>empty();
+              }
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public @Nullable String tryReplaceFile(String name, byte[] content, @Nullable String expectedTag)
+      throws IOException {
+    String key = prefix + name;
+    return bucket
+        .runCall(
+            key,
+            client -> {
+              try {
+                return Optional.of(
+                    client
+                        .putObject(
+                            request ->
+                                request
+                                    .bucket(bucket.getName())
+                                    .key(key)
+                                    .ifMatch(expectedTag)
+                                    .ifNoneMatch(expectedTag == null ? "*" : null),
+                            RequestBody.fromBytes(content))
+                        .eTag());
+              } catch (S3Exception refusal) {
+                if (refusal instanceof NoSuchKeyException
+                    || CONFLICT_STATUS_CODES.contains(refusal.statusCode())) {
+                  return Optional.<String>empty();
+                }
+                throw refusal;
+              }
+            })
+        .orElse(null);
+  }
+
+  @Override
+  public Closeable tryLock(String name) {
+    return () -> {};
+  }
+
+  private String getName(String key) {
+    return key.substring(prefix.length());
+  }
+
+  @Override
+  public void close() {
+    bucket.close();
+  }
+}

@@ -1,0 +1,277 @@
+package dev.tidemark.operations.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.operations.repository.BackupStorage;
+import dev.tidemark.operations.repository.DirectoryStorage;
+import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ConnectionOptions;
+import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.testkit.EmbeddedServer;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Further bases, merges, retention, resumption and the checks of later runs. */
+class BackupLifecycleTest {
+  @TempDir Path directory;
+  private Path backup;
+  private BackupFixture fixture;
+
+  @BeforeEach
+  void startServer() {
+    backup = directory.resolve("backup");
+    fixture = new BackupFixture(directory, backup.toString(), List.of());
+  }
+
+  @AfterEach
+  void stopServer() {
+    fixture.close();
+  }
+
+  @Test
+  void retentionKeepsEveryPointOfItsPeriodAndDeletesOlderFiles() throws Exception {
+    List<Long> tids = new ArrayList<>();
+    List<Instant> times = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      fixture.runBackup("--base-interval=0s").assertSuccess();
+      times.add(Instant.now());
+      tids.add(fixture.createObjects(2));
+      fixture.runBackup("--retention=1h").assertSuccess();
+    }
+    List<Base> bases = TestBackups.readManifest(backup).bases();
+    assertThat(bases).hasSize(3);
+    tids.forEach(fixture::assertRestores);
+
+    Duration period = Duration.ofDays(1);
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository)) {
+      Retention.deleteExpiredFiles(writer, period, times.get(1).plus(period));
+    }
+
+    assertThat(TestBackups.readManifest(backup).bases()).isEqualTo(bases.subList(1, 3));
+    assertThat(TestBackups.readIncrements(backup)).hasSize(2);
+    assertNoUnlistedFiles();
+    tids.forEach(fixture::assertRestores);
+    fixture.runRestore("--to=" + times.get(1)).assertSuccess();
+    fixture.assertRestoredState(tids.getFirst());
+  }
+
+  @Test
+  void mergedBaseNeedsNoEarlierFileAndCanBeContinued() throws IOException {
+    fixture.storeText("base");
+    fixture.runBackup().assertSuccess();
+    long earlierTid = fixture.createObjects(1);
+    long mergedTid = fixture.storeText("merged");
+    fixture.runBackup().assertSuccess();
+
+    fixture.runMerge().assertSuccess();
+    fixture.assertRestores(earlierTid);
+    fixture.runMerge("--retention=0s").assertSuccess();
+
+    assertThat(TestBackups.readIncrements(backup)).isEmpty();
+    assertThat(directory.resolve("tidemark-merge")).doesNotExist();
+    assertNoUnlistedFiles();
+    fixture.runRestore("--to=" + earlierTid).assertFailure(ExitCode.USAGE, "the backup covers");
+    long laterTid = fixture.storeText("later");
+    Instant time = Instant.now();
+    fixture.storeText("last");
+    fixture.runBackup().assertSuccess();
+    fixture.assertRestores(mergedTid);
+    fixture.runRestore("--to=" + time).assertSuccess();
+    fixture.assertRestoredState(laterTid);
+    try (EmbeddedServer server = EmbeddedServer.start(fixture.getRestoredDirectory(), Map.of());
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      assertThat(client.begin().store(TidemarkClient.ROOT_OID, new byte[1]).commit())
+          .isGreaterThan(laterTid);
+    }
+  }
+
+  @Test
+  void interruptedBaseKeepsItsLargeFiles() throws Exception {
+    fixture.createObjects(6);
+    fixture.runBackup().assertSuccess();
+    List<BaseFile> copiedFiles;
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository)) {
+      PagedList<BaseFile> files = writer.getManifest().bases().getFirst().files();
+      copiedFiles = files.readItems(repository, BaseFile.class);
+      writer.updateManifest(manifest -> manifest.withBases(List.of(), files));
+    }
+    fixture.runRestore().assertFailure(ExitCode.USAGE, "incomplete");
+    long tid = fixture.storeText("after the interruption");
+
+    fixture.runBackup().assertSuccess();
+
+    BaseFile segment =
+        Collections.max(copiedFiles, Comparator.comparingLong(file -> file.file().sizeBytes()));
+    assertThat(TestBackups.listFiles(backup)).contains(segment.file());
+    assertNoUnlistedFiles();
+    fixture.assertRestores(tid);
+  }
+
+  @Test
+  void incrementsContinueWhileTheBaseIsCopied() throws Exception {
+    fixture.storeText("base");
+    AtomicLong tid = new AtomicLong();
+    BackupStorage storage =
+        interceptWrites(
+            name -> {
+              if (name.endsWith(".segment") && tid.get() == 0) {
+                tid.set(fixture.storeText("during the copy"));
+                await()
+                    .atMost(Duration.ofMinutes(1))
+                    .until(() -> TestBackups.readManifest(backup).position().tid() >= tid.get());
+              }
+            });
+    ConnectionOptions options = new ConnectionOptions();
+    Commands.createCommandLine(options).parseArgs("--servers", fixture.server.getAddress());
+
+    try (Cluster cluster = new Cluster(options, "backup");
+        Repository repository = new Repository(storage, null);
+        ManifestWriter manifestWriter = new ManifestWriter(repository);
+        BackupWriter writer =
+            new BackupWriter(
+                cluster, List.of(), manifestWriter, new BackupWriter.Schedule(null, null))) {
+      writer.prepareBackup(0);
+      writer.updateBackup();
+    }
+
+    fixture.assertRestores(tid.get());
+  }
+
+  @Test
+  void samplesOfLaterRunsCoverEveryFileInTurn() throws Exception {
+    fixture.storeText("base");
+    fixture.runBackup().assertSuccess();
+    List<ArchiveFile> files = new ArrayList<>(TestBackups.listFiles(backup));
+    files.sort(Comparator.comparing(ArchiveFile::name));
+    Path lastFile = backup.resolve(files.getLast().name());
+    byte[] content = Files.readAllBytes(lastFile);
+    content[0] ^= 1;
+    Files.write(lastFile, content);
+
+    for (int run = 1; run < files.size(); run++) {
+      checkOneFile();
+    }
+
+    assertThatThrownBy(this::checkOneFile).hasMessageContaining("fails its checksum");
+  }
+
+  @Test
+  void restoreToATimeReadsOnlyTheIncrementsThatItNeeds() throws IOException {
+    fixture.runBackup().assertSuccess();
+    long tid = fixture.createObjects(2);
+    Instant time = Instant.now();
+    fixture.runBackup().assertSuccess();
+    fixture.storeText("later");
+    fixture.runBackup().assertSuccess();
+    Files.delete(backup.resolve(TestBackups.readIncrements(backup).getLast().file().name()));
+
+    fixture.runRestore("--to=" + time).assertSuccess();
+
+    fixture.assertRestoredState(tid);
+  }
+
+  @Test
+  void metricHasTheAgeOfTheLastSuccessfulRun() throws IOException {
+    assertThat(fixture.fetchBackupAge()).isEqualTo("+Inf");
+    fixture.runBackup().assertSuccess();
+    await().atMost(Duration.ofMinutes(1)).until(() -> !fixture.fetchBackupAge().equals("+Inf"));
+    double hourSeconds = 3600;
+    assertThat(Double.parseDouble(fixture.fetchBackupAge())).isLessThan(hourSeconds);
+    Files.delete(backup.resolve(TestBackups.listFiles(backup).getFirst().name()));
+    fixture.server.setClockOffset(Duration.ofHours(1));
+
+    fixture.runBackup().assertFailure(ExitCode.CORRUPTION);
+
+    assertThat(Double.parseDouble(fixture.fetchBackupAge())).isGreaterThan(hourSeconds);
+  }
+
+  @Test
+  void incrementsAreCompressed() throws IOException {
+    fixture.runBackup().assertSuccess();
+    int commitCount = 200;
+    for (int index = 0; index < commitCount; index++) {
+      fixture.storeText("An object too small for the compression of envelopes. ".repeat(4) + index);
+    }
+
+    fixture.runBackup().assertSuccess();
+
+    assertThat(TestBackups.readIncrements(backup).getLast().file().sizeBytes())
+        .isLessThan(commitCount * 100L);
+  }
+
+  @Test
+  void pagedListKeepsItsOrderAndRemovesWholePages() throws IOException {
+    Repository repository = TestBackups.openRepository(backup);
+    List<Integer> items = IntStream.range(0, 3 * PagedList.PAGE_ITEM_COUNT).boxed().toList();
+    PagedList<Integer> list =
+        PagedList.<Integer>createEmpty()
+            .addItems(repository, items.subList(0, 700))
+            .addItems(repository, items.subList(700, items.size()));
+    assertThat(list.pages()).hasSize(2);
+    assertThat(list.readItems(repository, Integer.class)).isEqualTo(items);
+
+    List<Integer> removed = new ArrayList<>();
+    PagedList<Integer> rest =
+        list.removePrefix(repository, Integer.class, item -> item < 600, removed);
+
+    assertThat(removed).hasSize(PagedList.PAGE_ITEM_COUNT);
+    removed.addAll(rest.readItems(repository, Integer.class));
+    assertThat(removed).isEqualTo(items);
+  }
+
+  private void checkOneFile() throws Exception {
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository);
+        BackupChecker checker = new BackupChecker(writer)) {
+      checker.checkFiles(1);
+      writer.updateManifest(manifest -> manifest);
+    }
+  }
+
+  /** Returns the backup's storage, which calls {@code listener} before it writes a file. */
+  private BackupStorage interceptWrites(Consumer<String> listener) {
+    BackupStorage storage = new DirectoryStorage(backup);
+    return (BackupStorage)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {BackupStorage.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("writeFile")) {
+                listener.accept((String) arguments[0]);
+              }
+              return method.invoke(storage, arguments);
+            });
+  }
+
+  private void assertNoUnlistedFiles() throws IOException {
+    assertThat(new DirectoryStorage(backup).listFiles().keySet())
+        .filteredOn(name -> !name.matches("manifest.json|restore-\\d+"))
+        .containsExactlyInAnyOrderElementsOf(
+            TestBackups.listFiles(backup).stream().map(ArchiveFile::name).toList());
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tidemark.operations.backup;
+
+import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.repository.DirectoryStorage;
+import dev.tidemark.operations.repository.Repository;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads unencrypted backups in directories. */
+final class TestBackups {
+  private TestBackups() {}
+
+  static Repository openRepository(Path directory) {
+    return new Repository(new DirectoryStorage(directory), null);
+  }
+
+  static BackupManifest readManifest(Path directory) throws IOException {
+    return BackupManifest.readFrom(openRepository(directory));
+  }
+
+  static List<Increment> readIncrements(Path directory) throws IOException {
+    return readManifest(directory).readIncrements(openRepository(directory), 0);
+  }
+
+  static List<ArchiveFile> listFiles(Path directory) throws IOException {
+    return readManifest(directory).listFiles(openRepository(directory));
+  }
+}
