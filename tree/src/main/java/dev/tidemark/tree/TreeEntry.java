@@ -155,6 +155,9 @@ public record TreeEntry(byte[] key, byte[] value, long[] referencedOids) {
     if (length >= Long.BYTES) {
       return (long) LONGS.get(data, start);
     }
+    if (length > 0 && data.length - start >= Long.BYTES) {
+      return (long) LONGS.get(data, start) & ~(-1L >>> (Byte.SIZE * length));
+    }
     long prefix = 0;
     for (int index = 0; index < length; index++) {
       prefix |= Byte.toUnsignedLong(data[start + index]) << (Byte.SIZE * (Long.BYTES - 1 - index));

@@ -10,7 +10,6 @@ final class MergedSource extends OperationSource {
   private OperationSource[] heap = new OperationSource[16];
 
   private int heapSize;
-  private byte[] passedKey = NO_BYTES;
 
   MergedSource(boolean descending) {
     super(descending);
@@ -42,24 +41,15 @@ final class MergedSource extends OperationSource {
 
   @Override
   void advance() {
-    OperationSource top = heap[0];
-    int length = keyLength;
-    long prefix = top.keyPrefix;
-    if (passedKey.length < length) {
-      passedKey = new byte[2 * length];
-    }
-    System.arraycopy(data, keyOffset, passedKey, 0, length);
-    OperationSource advanced;
-    do {
-      advanced = top;
-      advanced.advance();
+    // An older operation on the same key is next in the order, and so a child of the top.
+    for (boolean isKeyRepeated = true; isKeyRepeated; ) {
+      OperationSource top = heap[0];
+      isKeyRepeated =
+          (heapSize > 1 && hasEqualKey(top, heap[1]))
+              || (heapSize > 2 && hasEqualKey(top, heap[2]));
+      top.advance();
       restoreHeap();
-      top = heap[0];
-    } while (heapSize > 0
-        && top.sequence != advanced.sequence
-        && top.keyPrefix == prefix
-        && top.keyLength == length
-        && TreeEntry.compareBytes(top.data, top.keyOffset, length, passedKey, 0, length) == 0);
+    }
     exposeTop();
   }
 
@@ -97,24 +87,43 @@ final class MergedSource extends OperationSource {
     heap[position] = source;
   }
 
-  private static void updatePrefix(OperationSource source) {
-    source.keyPrefix =
-        TreeEntry.readPrefix(source.data, source.keyOffset, source.keyLength) + Long.MIN_VALUE;
+  /** Maps the words so that a signed comparison gives this source's order. */
+  private void updatePrefix(OperationSource source) {
+    long mask = descending ? Long.MAX_VALUE : Long.MIN_VALUE;
+    source.firstKeyWord =
+        TreeEntry.readPrefix(source.data, source.keyOffset, source.keyLength) ^ mask;
+    source.secondKeyWord =
+        TreeEntry.readPrefix(
+                source.data, source.keyOffset + Long.BYTES, source.keyLength - Long.BYTES)
+            ^ mask;
   }
 
   private boolean precedes(OperationSource source, OperationSource other) {
-    if (source.keyPrefix != other.keyPrefix) {
-      return (source.keyPrefix < other.keyPrefix) != descending;
+    if (source.firstKeyWord != other.firstKeyWord) {
+      return source.firstKeyWord < other.firstKeyWord;
     }
-    int order =
-        TreeEntry.compareBytes(
-            source.data,
-            source.keyOffset,
-            source.keyLength,
-            other.data,
-            other.keyOffset,
-            other.keyLength);
+    if (source.secondKeyWord != other.secondKeyWord) {
+      return source.secondKeyWord < other.secondKeyWord;
+    }
+    int order = compareKeys(source, other);
     return order == 0 ? source.sequence > other.sequence : (order < 0) != descending;
+  }
+
+  private static boolean hasEqualKey(OperationSource source, OperationSource other) {
+    return ((source.firstKeyWord ^ other.firstKeyWord)
+                | (source.secondKeyWord ^ other.secondKeyWord))
+            == 0
+        && compareKeys(source, other) == 0;
+  }
+
+  private static int compareKeys(OperationSource source, OperationSource other) {
+    return TreeEntry.compareBytes(
+        source.data,
+        source.keyOffset,
+        source.keyLength,
+        other.data,
+        other.keyOffset,
+        other.keyLength);
   }
 
   private void exposeTop() {

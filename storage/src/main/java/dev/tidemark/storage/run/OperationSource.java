@@ -28,8 +28,9 @@ abstract class OperationSource {
 
   boolean exhausted;
 
-  // A MergedSource orders its sources by these two.
-  long keyPrefix;
+  // A MergedSource orders its sources by the first 16 bytes of their keys, and by age.
+  long firstKeyWord;
+  long secondKeyWord;
   long sequence;
 
   OperationSource(boolean descending) {

@@ -1,6 +1,7 @@
 package dev.tidemark.storage.run;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapWrite;
@@ -41,7 +42,7 @@ final class RunMapUpdate {
   /** Reads the state of a stored map, and starts its pending merges again. */
   RunMapState resumeMap() {
     RunMapState state = RunMapState.readState(createReader(RunReader.Mode.BLOCKING));
-    startTasks(state);
+    startTasks(state, ParallelLoop.SERIAL);
     return state;
   }
 
@@ -156,6 +157,8 @@ final class RunMapUpdate {
       RunMapState state, RunLimits limits, RunMerger.@Nullable Result directRun) {
     RunRoot root = state.root;
     long tick = root.tick() + 1;
+    // Bulk writes reach a merge's due tick before one thread has computed it.
+    ParallelLoop mergeLoop = directRun == null ? ParallelLoop.SERIAL : runs.parallelReads;
     RunReader reader = createReader(RunReader.Mode.BLOCKING);
     NodeEditor editor = new NodeEditor(reader, changes, limits, root.top());
 
@@ -184,7 +187,9 @@ final class RunMapUpdate {
                 () ->
                     editor.installMerge(
                         merge,
-                        node -> takeResult(state, merge, () -> computeMerge(merge, node, limits))));
+                        node ->
+                            takeResult(
+                                state, merge, () -> computeMerge(merge, node, limits, mergeLoop))));
       }
     }
     List<NodePath> candidates = new ArrayList<>();
@@ -200,7 +205,7 @@ final class RunMapUpdate {
     state.slotCount = 0;
     state.tableBytes = 0;
     changes.writeObject(rootOid, state.root.encodeEnvelope());
-    startTasks(state);
+    startTasks(state, mergeLoop);
   }
 
   private boolean tryFlushTable(
@@ -250,7 +255,7 @@ final class RunMapUpdate {
     return table;
   }
 
-  private void startTasks(RunMapState state) {
+  private void startTasks(RunMapState state, ParallelLoop mergeLoop) {
     RunRoot root = state.root;
     RunLimits limits = RunLimits.fromNodeBytes(root.maxNodeBytes());
     state.taskBytes = 0;
@@ -268,7 +273,7 @@ final class RunMapUpdate {
               () -> {
                 BufferNode node = NodePath.findNode(reader, root.top(), merge.address()).node();
                 state.taskBytes += Run.sumRuns(node.runs(), Run::sizeBytes);
-                startTask(state, merge, () -> computeMerge(merge, node, limits));
+                startTask(state, merge, () -> computeMerge(merge, node, limits, mergeLoop));
               });
     }
   }
@@ -293,8 +298,9 @@ final class RunMapUpdate {
         .flushTable(table, runs.cache.findTable(table));
   }
 
-  private RunMerger.Result computeMerge(Merge merge, BufferNode node, RunLimits limits) {
-    return new RunMerger(createReader(RunReader.Mode.MERGING), limits).mergeRuns(merge, node);
+  private RunMerger.Result computeMerge(
+      Merge merge, BufferNode node, RunLimits limits, ParallelLoop loop) {
+    return new RunMerger(createReader(RunReader.Mode.MERGING), limits).mergeRuns(merge, node, loop);
   }
 
   /** Returns null if the root is unreadable, and damage is skipped. */

@@ -1,9 +1,11 @@
 package dev.tidemark.storage.run;
 
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.tree.KeyOperations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,10 @@ final class RunMerger {
     for (Merge merge : root.merges()) {
       var _ =
           new RunMerger(reader, limits)
-              .mergeRuns(merge, NodePath.findNode(reader, root.top(), merge.address()).node());
+              .mergeRuns(
+                  merge,
+                  NodePath.findNode(reader, root.top(), merge.address()).node(),
+                  ParallelLoop.SERIAL);
     }
   }
 
@@ -55,48 +60,81 @@ final class RunMerger {
   Result mergeSlots(List<KeyOperations> slots) {
     copyOperations(
         mergeSources(
-            slots.stream().<OperationSource>map(slot -> new SlotSource(slot, false)).toList()),
+            slots.stream().map(slot -> new SlotSource(slot, false)).toList(),
+            OperationSource.NO_BYTES),
         null);
     return new Result(runs, replacedOids);
   }
 
-  Result mergeRuns(Merge merge, BufferNode node) {
+  /** The result does not depend on {@code loop}, which may merge the children's ranges at once. */
+  Result mergeRuns(Merge merge, BufferNode node, ParallelLoop loop) {
     List<Run> inputs = node.runs().subList(merge.startIndex(), merge.endIndex());
-    MergedSource source = openRuns(inputs);
+    List<RunIndex> indexes = prefetchRuns(inputs);
     if (merge.pushesDown()) {
-      List<BufferNode.Child> children = node.children();
-      reader.prefetchObjects(children.stream().mapToLong(BufferNode.Child::oid).toArray());
-      for (int index = 0; index < children.size(); index++) {
-        // Caches the child for the installation, which runs on the apply thread.
-        var _ = reader.readChild(node, index);
-        copyOperations(
-            source, index + 1 < children.size() ? children.get(index + 1).lowKey() : null);
-      }
+      pushDown(indexes, node, loop);
     } else if (merge.rewritesLeaf()) {
-      copyEntries(source, Run.sumRuns(inputs, Run::sizeBytes));
+      copyEntries(openRuns(indexes, OperationSource.NO_BYTES), Run.sumRuns(inputs, Run::sizeBytes));
     } else {
-      copyOperations(source, null);
+      copyOperations(openRuns(indexes, OperationSource.NO_BYTES), null);
     }
     return new Result(runs, replacedOids);
   }
 
-  private MergedSource openRuns(List<Run> inputs) {
-    List<OperationSource> sources = new ArrayList<>();
-    reader.prefetchObjects(inputs.stream().mapToLong(Run::indexOid).toArray());
-    for (Run run : inputs) {
-      RunIndex index = reader.readIndex(run);
-      replacedOids.addElements(replacedOids.size(), index.blockOids());
-      sources.add(new RunSource(reader, index, false));
+  /** Divides the children among the threads of {@code loop}. */
+  private void pushDown(List<RunIndex> indexes, BufferNode node, ParallelLoop loop) {
+    List<BufferNode.Child> children = node.children();
+    reader.prefetchObjects(children.stream().mapToLong(BufferNode.Child::oid).toArray());
+    for (int index = 0; index < children.size(); index++) {
+      // Caches the child for the installation, which runs on the apply thread.
+      var _ = reader.readChild(node, index);
     }
-    reader.prefetchObjects(replacedOids.toLongArray());
-    inputs.forEach(run -> replacedOids.add(run.indexOid()));
-    return mergeSources(sources);
+    RunMerger[] parts = new RunMerger[Math.min(children.size(), loop.maxThreadCount())];
+    Arrays.setAll(
+        parts, _ -> new RunMerger(parts.length == 1 ? reader : reader.copyReader(), limits));
+    loop.forEachIndex(
+        parts.length,
+        part ->
+            parts[part].copyToChildren(
+                indexes,
+                children,
+                children.size() * part / parts.length,
+                children.size() * (part + 1) / parts.length));
+    for (RunMerger part : parts) {
+      runs.addAll(part.runs);
+    }
   }
 
-  private static MergedSource mergeSources(List<OperationSource> sources) {
+  /** Makes one run for each child in {@code [startIndex, endIndex)} that gets an operation. */
+  private void copyToChildren(
+      List<RunIndex> indexes, List<BufferNode.Child> children, int startIndex, int endIndex) {
+    MergedSource source =
+        openRuns(
+            indexes,
+            startIndex == 0 ? OperationSource.NO_BYTES : children.get(startIndex).lowKey());
+    for (int next = startIndex + 1; next <= endIndex; next++) {
+      copyOperations(source, next < children.size() ? children.get(next).lowKey() : null);
+    }
+  }
+
+  /** Loads the objects of {@code inputs}, and records them as replaced. */
+  private List<RunIndex> prefetchRuns(List<Run> inputs) {
+    reader.prefetchObjects(inputs.stream().mapToLong(Run::indexOid).toArray());
+    List<RunIndex> indexes = inputs.stream().map(reader::readIndex).toList();
+    indexes.forEach(index -> replacedOids.addElements(replacedOids.size(), index.blockOids()));
+    reader.prefetchObjects(replacedOids.toLongArray());
+    inputs.forEach(run -> replacedOids.add(run.indexOid()));
+    return indexes;
+  }
+
+  private MergedSource openRuns(List<RunIndex> indexes, byte[] lowKey) {
+    return mergeSources(
+        indexes.stream().map(index -> new RunSource(reader, index, false)).toList(), lowKey);
+  }
+
+  private static MergedSource mergeSources(List<? extends OperationSource> sources, byte[] lowKey) {
     MergedSource merged = new MergedSource(false);
     for (int index = 0; index < sources.size(); index++) {
-      merged.addSource(sources.get(index), index, OperationSource.NO_BYTES);
+      merged.addSource(sources.get(index), index, lowKey);
     }
     return merged;
   }

@@ -57,6 +57,13 @@ final class RunReader {
     this(runs, rootOid, tid, mode, Map.of(), () -> {});
   }
 
+  /** Returns a reader for another thread, with the versions that this one has prefetched. */
+  RunReader copyReader() {
+    RunReader copy = new RunReader(runs, rootOid, tid, mode, pendingEnvelopes, readListener);
+    copy.prefetchedVersions.putAll(prefetchedVersions);
+    return copy;
+  }
+
   long getRootOid() {
     return rootOid;
   }
