@@ -23,7 +23,9 @@ final class CommitDownload {
   private final long maxBytes;
   private long lastTid;
 
-  /** The download ends early with the commit that reaches {@code maxBytes}. */
+  /**
+   * The download ends early with the last whole commit of the page that reaches {@code maxBytes}.
+   */
   CommitDownload(ControlClient server, Request firstRequest, long maxBytes) {
     this.server = server;
     this.firstRequest = firstRequest;
@@ -40,14 +42,13 @@ final class CommitDownload {
     long sizeBytes = 0;
     for (CompletableFuture<Page> pending = startFetch(firstRequest); pending != null; ) {
       Page page = awaitPage(pending);
-      pending = startFetch(page.next());
+      sizeBytes += page.items().stream().mapToLong(item -> toVersion(item).estimateBytes()).sum();
+      boolean full = sizeBytes >= maxBytes && page.next() != null;
+      pending = full ? null : startFetch(page.next());
       for (Item item : page.items()) {
         if (commit != null && commit.tid() != item.tid()) {
           output.accept(commit);
-          if (sizeBytes >= maxBytes) {
-            lastTid = commit.tid();
-            return;
-          }
+          lastTid = commit.tid();
           commit = null;
         }
         if (commit == null) {
@@ -55,10 +56,13 @@ final class CommitDownload {
               page.recordsByTid().getOrDefault(item.tid(), CommitRecord.EMPTY.getBytes());
           commit = new StoredCommit(item.tid(), record, new ArrayList<>());
         }
-        StoredVersion version = verifyVersion(item);
-        commit.versions().add(version);
-        sizeBytes += version.estimateBytes();
+        verifyItem(item);
+        commit.versions().add(toVersion(item));
       }
+      if (full && lastTid != 0) {
+        return;
+      }
+      pending = full ? startFetch(page.next()) : pending;
     }
     if (commit != null) {
       output.accept(commit);
@@ -81,13 +85,16 @@ final class CommitDownload {
     }
   }
 
-  private static StoredVersion verifyVersion(Item item) {
+  private static StoredVersion toVersion(Item item) {
+    return new StoredVersion(item.oid(), item.envelope());
+  }
+
+  private static void verifyItem(Item item) {
     byte[] envelope = item.envelope();
     if (envelope != null && !Envelope.isIntact(envelope)) {
       throw new ControlException(
           ErrorCode.DAMAGED_RECORD,
           "Object %s of TID %s fails its checksum".formatted(item.oid(), item.tid()));
     }
-    return new StoredVersion(item.oid(), envelope);
   }
 }

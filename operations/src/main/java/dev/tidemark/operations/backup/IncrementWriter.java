@@ -34,6 +34,7 @@ final class IncrementWriter implements AutoCloseable {
   private static final long MIN_INCREMENT_BYTES = 1L << 20;
 
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int COMPRESSION_THREAD_COUNT = 4;
 
   private final Cluster cluster;
   private final ManifestWriter writer;
@@ -177,7 +178,8 @@ final class IncrementWriter implements AutoCloseable {
                 copyPrefix(prefix, output);
               }
               try (OutputStream compressed =
-                  new ZstdOutputStreamNoFinalizer(output, COMPRESSION_LEVEL)) {
+                  new ZstdOutputStreamNoFinalizer(output, COMPRESSION_LEVEL)
+                      .setWorkers(COMPRESSION_THREAD_COUNT)) {
                 CborRecords.<StoredCommit>writeRecords(
                     compressed, sink -> download.copyTo(sink.andThen(times::addCommit)));
               }

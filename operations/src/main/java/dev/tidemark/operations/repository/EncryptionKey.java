@@ -25,7 +25,10 @@ import java.util.HexFormat;
  */
 public final class EncryptionKey {
   private static final int KEY_BYTES = 32;
-  private static final int SEGMENT_BYTES = 64 << 10;
+
+  /** Larger segments delay the compilation of AES-GCM by seconds (journal/backup-storage.md). */
+  private static final int SEGMENT_BYTES = 16 << 10;
+
   private static final int MAX_FILE_BYTES = 1024;
 
   private final Path file;

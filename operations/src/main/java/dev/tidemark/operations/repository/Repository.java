@@ -28,6 +28,7 @@ public final class Repository implements AutoCloseable {
 
   private static final String ENCRYPTED_FORMAT = "tidemark-encrypted-backup/4";
   private static final int BUFFER_BYTES = 1 << 20;
+  private static final int CIPHERTEXT_BUFFER_BYTES = 256 << 10;
 
   /** {@link #openVerifiedFile} reads a larger file twice. */
   private static final long MAX_BUFFERED_BYTES =
@@ -181,7 +182,9 @@ public final class Repository implements AutoCloseable {
   }
 
   private InputStream decrypt(InputStream input, String name) throws IOException {
-    return key == null ? input : key.createDecryptingStream(input, name);
+    return key == null
+        ? input
+        : key.createDecryptingStream(new BufferedInputStream(input, CIPHERTEXT_BUFFER_BYTES), name);
   }
 
   private VerifyingInput openStoredFile(ArchiveFile file, LongConsumer progressListener)
