@@ -82,6 +82,7 @@ public final class Scrubber implements AutoCloseable {
   /** Returns false if it was closed. */
   private boolean scrubRange(long firstOid, long endOid) {
     for (long oid = firstOid; oid < endOid; ) {
+      long startNanos = System.nanoTime();
       OidBatch batch = OidBatch.selectBatch(store, oid, endOid, BATCH_BYTES);
       long readBytes = batch.sizeBytes() + (long) INDEX_ENTRY_BYTES * batch.oids().length;
       for (long remainingOid : scanBatch(batch.oids())) {
@@ -92,7 +93,10 @@ public final class Scrubber implements AutoCloseable {
       }
       objectCount += batch.oids().length;
       totalBytes += readBytes;
-      if (!pauseUnlessClosed(TimeUnit.SECONDS.toNanos(readBytes) / bytesPerSecond)) {
+      // Small scattered records take many reads, which must leave the disk idle half of the time.
+      long busyNanos = System.nanoTime() - startNanos;
+      long rateNanos = TimeUnit.SECONDS.toNanos(readBytes) / bytesPerSecond;
+      if (!pauseUnlessClosed(Math.max(busyNanos, rateNanos - busyNanos))) {
         return false;
       }
       oid = batch.endOid();
