@@ -54,7 +54,7 @@ ones, and the emptied file waits for the horizon. A node written 50 times a seco
 **Index checkpoints.** Writing back dirty 4 KiB pages would cost up to 1.8 GB for the 455,000
 scattered updates of one interval. Replaying a journal at startup would touch the whole index. So
 each page has its own chain of deltas on top of an image, is loaded at first use, and gets a new
-image in rotation. At 300 million objects the rotation writes about 8 MB/s.
+image in rotation. At 300 million objects that rotation wrote about 8 MB/s; it now [follows the changes](server-memory.md).
 
 **No recovery scan.** The replicated log already holds the commits after the last checkpoint. The
 store therefore has no commit markers and no torn-tail logic.
