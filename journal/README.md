@@ -13,6 +13,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Undo](undo.md)
 - [Checking every load at 800,000 loads a second](checker.md)
 - [Cluster identity](cluster-identity.md)
+- [Recovery in place](recovery-in-place.md)
+- [Sites and replica lag](sites.md)
 - [Keeping OIDs within a restore's margin](oid-margin.md)
 - [Commit times and wrong clocks](commit-times.md)
 - [Reference checks](reference-checks.md)

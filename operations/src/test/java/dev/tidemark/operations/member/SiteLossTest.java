@@ -8,6 +8,7 @@ import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,7 +66,7 @@ class SiteLossTest {
     long oid = createObject(client, "saved without the site");
 
     TestCluster.restartServer(cluster, homeId);
-    waitUntilHome(client, homeId);
+    TestCluster.waitUntil("the client returns", () -> isConnectedTo(client, homeId));
     assertThat(loadText(client, oid)).isEqualTo("saved without the site");
   }
 
@@ -171,6 +173,9 @@ class SiteLossTest {
     startTwoSites(2);
     TidemarkClient client = connectClient(cluster.getServers(), "south");
     long oid = createObject(client, "saved");
+    Path backup = directory.resolve("backup");
+    TestCluster.runCommand(
+        new BackupCommand(), ExitCode.SUCCESS, "--output", backup, "--servers", formatAddresses(4));
     waitForReplicas(client, 3, 4);
     cluster.stop();
     assertThat(runRecover(ExitCode.USAGE, 3, formatAddresses(4))).contains("must include");
@@ -186,10 +191,16 @@ class SiteLossTest {
     cluster.getServerIndexes().forEach(cluster::killServer);
 
     recoverServer(4, formatAddresses(4));
+    // The successor cannot reach server 0, which knows the replicas only from its log.
+    editConfig(4, text -> text.replace("@" + formatAddresses(0), "@" + formatAddresses(4)));
+    editConfig(0, text -> text.substring(0, text.indexOf("[[members]]\nid = 3")));
     startServers(4);
     assertThat(loadText(client, createObject(client, "new"))).isEqualTo("new");
     assertThat(loadText(client, oid)).isEqualTo("saved");
     assertThat(client.getClusterIdentity().ancestors()).hasSize(1);
+    assertThatThrownBy(() -> startServers(0)).hasMessageContaining("replaced its cluster");
+    TestCluster.runCommand(
+        new BackupCommand(), ExitCode.USAGE, "--output", backup, "--servers", formatAddresses(4));
   }
 
   private void startTwoSites(int replicaCount) {
@@ -223,12 +234,20 @@ class SiteLossTest {
         "--accept-data-loss");
   }
 
+  private boolean isConnectedTo(TidemarkClient client, int id) {
+    return client.getStatistics().serverAddress().equals(cluster.getClientAddress(id));
+  }
+
+  private void editConfig(int id, UnaryOperator<String> editor) throws IOException {
+    Path file = cluster.getDirectory().getConfigFile(id);
+    Files.writeString(file, editor.apply(Files.readString(file)));
+  }
+
   private void waitUntilHome(TidemarkClient client, int homeId) {
     TestCluster.waitUntil(
         "the client and the primary are on server " + homeId,
         () ->
-            client.getStatistics().serverAddress().equals(cluster.getClientAddress(homeId))
-                && cluster.findPrimary().equals(OptionalInt.of(homeId)));
+            isConnectedTo(client, homeId) && cluster.findPrimary().equals(OptionalInt.of(homeId)));
   }
 
   /** A replica may apply an entry before its own log has it, so this waits for a checkpoint. */

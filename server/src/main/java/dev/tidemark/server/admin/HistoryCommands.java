@@ -140,10 +140,13 @@ public final class HistoryCommands {
   }
 
   static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {
-    if (earlier != null && state.verifyCache(earlier) != Verdict.RESUME) {
+    // Increments have neither the identity nor the skipped OIDs of a cluster recovered in place.
+    if (earlier != null
+        && (state.verifyCache(earlier) != Verdict.RESUME
+            || earlier.tid() < state.getRestoredTid())) {
       throw new ControlException(
           ErrorCode.INVALID_REQUEST,
-          "The directory holds another database, or a history that a restore has abandoned");
+          "The directory holds another database, or a history that a restore has abandoned or a recovery has forked");
     }
   }
 

@@ -16,7 +16,9 @@ import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -50,6 +52,7 @@ final class RecoveryFence {
   private final Supplier<ReplicatedState> state;
   private final UUID clusterId;
   private final SupersededServers superseded;
+  private final Set<String> queriedAddresses = ConcurrentHashMap.newKeySet();
 
   RecoveryFence(NodeResources node, Supplier<ReplicatedState> state) {
     this.state = state;
@@ -64,7 +67,9 @@ final class RecoveryFence {
   }
 
   /**
-   * Asks all peers' addresses at once for a successor. Call it before the log starts.
+   * Asks the addresses of all peers that it has not asked yet for a successor. Call it before the
+   * log starts, and again before the client port opens: the log may know members that the
+   * configuration lacks.
    *
    * @throws CommandException after retiring the data directory, if a successor answers
    */
@@ -72,7 +77,10 @@ final class RecoveryFence {
     AtomicReference<@Nullable UUID> successorId = new AtomicReference<>();
     try (ExecutorService queries = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Member peer : node.listPeers()) {
-        queries.execute(() -> successorId.compareAndSet(null, findSuccessor(peer.clientAddress())));
+        if (queriedAddresses.add(peer.clientAddress())) {
+          queries.execute(
+              () -> successorId.compareAndSet(null, findSuccessor(peer.clientAddress())));
+        }
       }
     }
     UUID foundId = successorId.get();

@@ -174,6 +174,7 @@ public final class TidemarkServer implements AutoCloseable {
       fence.checkNotSuperseded();
       log.start(replicaHolder, replicaHolder.getPosition());
       directory.completeBootstrap();
+      fence.checkNotSuperseded();
       resources.add(fileMonitor.startChecks(this::getCore));
       resources.add(fence.startRequests());
       sites.startChecks(status::getStatus);
