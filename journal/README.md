@@ -55,6 +55,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Sorted runs for multi-valued indexes](sorted-runs.md)
 - [Reading maps in one round trip](map-queries.md)
 - [Joins: one round trip for a page](joins.md)
+- [Page tokens, unions and intersections](combined-queries.md)
+- [Counts in constant time](counts.md)
 - [The CPU time of typed reads and edits](publishing-cpu.md)
 - [Declared indexes](declared-indexes.md)
 - [Index definitions as stored data](stored-index-definitions.md)

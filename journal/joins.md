@@ -21,7 +21,7 @@ So own writes, serializable checks and the lease needed no change, and a wrong o
 | An entry that the client has cached | Send the whole query; follow the joins locally | Locally, with all misses in one fetch. So a page whose parts are all cached still sends nothing |
 | A joined range of a cached map | Nodes; a page | A page from the server's join, since it cannot know which nodes the client lacks. The client's own join fetches nodes, so such a range is cached at its second read |
 
-A join's range is one of suffixes, so bounds on the sort value and page tokens need no new message. An intersection of different indexes, or a count, is a new kind of
+A join's range is one of suffixes, so bounds on the sort value and page tokens need no new message. An [intersection of different indexes](combined-queries.md) is another kind of
 `MapQuery`; it inherits the dependent reads.
 
 An edit stays at two round trips, its lookup and its commit. So does a publication, because `insert` reports a taken unique key at once.

@@ -77,7 +77,7 @@ class AccessCommandTest {
               .connect();
       database = ObjectDatabase.open(client, Text.class);
       articles = database.openCollection("articles", Text.class, BY_SLUG, BY_WORD);
-      comments = database.openCollection("comments", Text.class, BY_SLUG, BY_WORD);
+      comments = database.openCollection("comments", Text.class, BY_SLUG, BY_WORD.counted());
     }
 
     Ref<Text> insertText(IndexedCollection<Text> collection, String body) {

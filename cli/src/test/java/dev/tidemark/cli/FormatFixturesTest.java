@@ -208,6 +208,10 @@ class FormatFixturesTest {
         .hasMessageContaining("rebuildIndexes");
     posts.rebuildIndexes();
     assertMemberIsProtected(client);
+    posts.buildMemberCount();
+    posts.buildIndex(IndexedFixtureContents.BY_SECTION.counted());
+    assertThat(database.<Long>read(posts::countMembers))
+        .isEqualTo(IndexedFixtureContents.POST_COUNT);
   }
 
   private void assertProtectionSurvived(TidemarkClient client) {

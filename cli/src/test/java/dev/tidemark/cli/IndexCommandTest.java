@@ -93,7 +93,8 @@ class IndexCommandTest {
 
   @Test
   void importedCollectionStaysProtected(@TempDir Path directory) {
-    posts.buildIndex(BY_WORD);
+    posts.buildIndex(BY_WORD.counted());
+    posts.buildMemberCount();
     Path export = directory.resolve("export");
     runCommand(server, ExitCode.SUCCESS, "export", "--output", export);
     try (EmbeddedServer target = EmbeddedServer.start()) {
@@ -104,8 +105,19 @@ class IndexCommandTest {
             .run(tx -> tx.set(members.getFirst(), createPost(POST_COUNT, 1)));
         assertThatThrownBy(() -> targetClient.run(tx -> tx.delete(members.getLast().oid())))
             .isInstanceOf(RefusedException.class);
+        assertCountsFollowADeletion(ObjectDatabase.open(targetClient, Post.class));
       }
       runCommand(target, ExitCode.SUCCESS, "index", "check", "posts");
+    }
+  }
+
+  private void assertCountsFollowADeletion(ObjectDatabase imported) {
+    IndexedCollection<Post> importedPosts = imported.openCollection("posts", Post.class);
+    imported.run(tx -> tx.delete(members.getLast()));
+    try (ObjectSnapshot snapshot = imported.beginLatest()) {
+      assertThat(importedPosts.countMembers(snapshot)).isEqualTo(POST_COUNT - 1);
+      assertThat(importedPosts.select(snapshot, BY_WORD.counted()).equalTo("of").countEntries())
+          .isEqualTo(POST_COUNT - 1);
     }
   }
 

@@ -431,13 +431,11 @@ public final class IndexQuery<T, K, V> {
   public long countEntries() {
     try (var _ = snapshot.enterCall()) {
       StoredIndex counts = findCounts();
-      Kind kind = index.definition.kind();
+      boolean hasKeyCounts = index.definition.kind() != Kind.UNIQUE;
       OptionalLong count =
           counts == null || hasPosition()
               ? OptionalLong.empty()
-              : createCounter()
-                  .findEntryCount(
-                      counts.getHandle(), kind != Kind.UNIQUE, kind == Kind.MULTI_VALUED);
+              : createCounter().findEntryCount(counts.getHandle(), hasKeyCounts);
       return count.isPresent()
           ? Math.min(count.getAsLong(), limit == Integer.MAX_VALUE ? Long.MAX_VALUE : limit)
           : scanEntryCount();
@@ -606,7 +604,8 @@ public final class IndexQuery<T, K, V> {
       throw new IllegalStateException(
           "after continues a list of members. Continue a list of keys with greaterThan or lessThan");
     }
-    return new SelectionCounter(selection, snapshot::openMap, descending);
+    return new SelectionCounter(
+        selection, snapshot::openMap, descending, index.definition.kind() == Kind.MULTI_VALUED);
   }
 
   private boolean hasPosition() {

@@ -1,6 +1,5 @@
 package dev.tidemark.tree;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -39,11 +38,7 @@ public sealed interface MapQuery {
 
   /** Returns the map's entries that this query's {@code page} has. */
   default List<TreeEntry> listEntries(TreeNode page) {
-    List<TreeEntry> entries = new ArrayList<>(page.getEntryCount());
-    for (int index = 0; index < page.getEntryCount(); index++) {
-      entries.add(page.getEntry(index));
-    }
-    return entries;
+    return page.listEntries();
   }
 
   private static void checkTerms(List<QueryTerm> terms) {
@@ -148,9 +143,10 @@ public sealed interface MapQuery {
 
     @Override
     public List<TreeEntry> listEntries(TreeNode page) {
-      return SelectionPage.findSplit(page) != null
-          ? List.of()
-          : MapQuery.super.listEntries(page).stream().map(SelectionPage::decodeMatch).toList();
+      return page.listEntries().stream()
+          .filter(SelectionPage::isMatch)
+          .map(SelectionPage::decodeMatch)
+          .toList();
     }
   }
 

@@ -91,13 +91,38 @@ public final class SelectionCursor implements EntryCursor {
       } else if (part.unread.isEmpty()) {
         parts.remove(index);
       } else {
-        Split split = part.fetchMatches();
-        if (split != null) {
-          parts.set(index, part.restrictTerm(split, new KeyInterval(new byte[0], split.prefix())));
-          parts.add(part.restrictTerm(split, new KeyInterval(split.prefix(), null)));
-        }
+        advancePart(index);
       }
     }
+  }
+
+  /** Splits the part, or reads its next page. */
+  private void advancePart(int index) {
+    Part part = parts.get(index);
+    List<Write> sentWrites = part.listNextWrites();
+    Split split = part.findSplitOfPrefixes();
+    split = split != null ? split : part.findSplitOfWrites(sentWrites);
+    if (split != null) {
+      splitPart(index, split);
+      return;
+    }
+    TreeNode page = pages.fetchPage(part.createQuery(sentWrites));
+    List<TreeEntry> matches = new ArrayList<>(page.getEntryCount());
+    for (TreeEntry entry : page.listEntries()) {
+      if (SelectionPage.isMatch(entry)) {
+        matches.add(entry);
+      } else {
+        splitPart(index, SelectionPage.decodeSplit(entry));
+      }
+    }
+    parts.get(index).addMatches(matches, new KeyInterval(page.lowKey(), page.highKey()));
+  }
+
+  /** Leaves the lower prefixes at {@code index}. */
+  private void splitPart(int index, Split split) {
+    Part part = parts.get(index);
+    parts.set(index, part.restrictTerm(split, new KeyInterval(new byte[0], split.prefix())));
+    parts.add(part.restrictTerm(split, new KeyInterval(split.prefix(), null)));
   }
 
   private List<KeyInterval> listReadIntervals(PrefixSet prefixes, KeyInterval suffixes) {
@@ -127,27 +152,13 @@ public final class SelectionCursor implements EntryCursor {
       this.unread = unread;
     }
 
-    /** Reads the next page, or returns where this part must be split first. */
-    @Nullable Split fetchMatches() {
-      List<Write> sentWrites = listNextWrites();
-      Split split = findSplitOfPrefixes();
-      split = split != null ? split : findSplitOfWrites(sentWrites);
-      if (split != null) {
-        return split;
-      }
+    Selection createQuery(List<Write> sentWrites) {
       KeyInterval suffixes =
           firstWriteIndex + sentWrites.size() == writes.size()
               ? unread
               : unread.getPartThrough(sentWrites.getLast().suffix, descending);
-      TreeNode page =
-          pages.fetchPage(
-              new Selection(
-                  new Range(suffixes, descending, pages.getPageSize()), addWrites(sentWrites)));
-      split = SelectionPage.findSplit(page);
-      if (split == null) {
-        addPage(page);
-      }
-      return split;
+      return new Selection(
+          new Range(suffixes, descending, pages.getPageSize()), addWrites(sentWrites));
     }
 
     Part restrictTerm(Split split, KeyInterval prefixes) {
@@ -165,12 +176,9 @@ public final class SelectionCursor implements EntryCursor {
           unread);
     }
 
-    private void addPage(TreeNode page) {
-      int count = page.getEntryCount();
-      for (int index = 0; index < count; index++) {
-        matches.add(page.getEntry(descending ? count - 1 - index : index));
-      }
-      unread = unread.getRemainder(new KeyInterval(page.lowKey(), page.highKey()), descending);
+    void addMatches(List<TreeEntry> ascendingMatches, KeyInterval covered) {
+      matches.addAll(descending ? ascendingMatches.reversed() : ascendingMatches);
+      unread = unread.getRemainder(covered, descending);
       while (firstWriteIndex < writes.size()
           && !unread.contains(writes.get(firstWriteIndex).suffix)) {
         firstWriteIndex++;
@@ -178,7 +186,7 @@ public final class SelectionCursor implements EntryCursor {
     }
 
     /** Returns all writes of the next suffixes that fit in a query, and of one suffix at least. */
-    private List<Write> listNextWrites() {
+    List<Write> listNextWrites() {
       int end = firstWriteIndex;
       int sizeBytes = 0;
       for (int index = firstWriteIndex; index < writes.size(); index++) {
@@ -208,7 +216,7 @@ public final class SelectionCursor implements EntryCursor {
       return completed;
     }
 
-    private @Nullable Split findSplitOfPrefixes() {
+    @Nullable Split findSplitOfPrefixes() {
       int count = 0;
       int sizeBytes = 0;
       for (QueryTerm term : terms) {
@@ -228,7 +236,7 @@ public final class SelectionCursor implements EntryCursor {
     }
 
     /** Writes exceed the limit only if all have one suffix. */
-    private @Nullable Split findSplitOfWrites(List<Write> sentWrites) {
+    @Nullable Split findSplitOfWrites(List<Write> sentWrites) {
       int sizeBytes = 0;
       for (Write write : sentWrites) {
         sizeBytes += write.operation.entry().getSizeBytes();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * split    empty   1  termIndex:2     prefix
  * </pre>
  *
- * A split is a page's only entry. It says that the term has too many prefixes for one query, and
- * that those below {@code prefix} are few enough.
+ * A split says that the term has too many prefixes for one query, and that the matches are those of
+ * its prefixes below {@code prefix}.
  */
 final class SelectionPage {
   record Split(int termIndex, byte[] prefix) {}
@@ -38,8 +38,7 @@ final class SelectionPage {
 
   static TreeNode computePage(Selection selection, LongFunction<MapView> mapsByRootOid) {
     Range range = selection.suffixes();
-    PageBuilder page =
-        new PageBuilder(range.interval(), range.descending(), range.maxEntries(), MAX_READ_LEAVES);
+    List<TreeEntry> splits = new ArrayList<>(0);
     List<QueryTerm> terms = selection.terms();
     long boundedCount = terms.stream().filter(term -> term.prefixes() instanceof Bounded).count();
     List<UnionCursor> unions = new ArrayList<>(terms.size());
@@ -52,23 +51,27 @@ final class SelectionPage {
           int maxCount = (int) (MapQuery.MAX_PREFIX_COUNT / boundedCount);
           List<byte[]> prefixes = listPrefixes(map, bounded, maxCount + 1);
           if (prefixes.size() > maxCount) {
-            page.addEntry(encodeSplit(unions.size(), prefixes.getLast()));
-            return page.buildComplete();
+            splits.add(encodeSplit(unions.size(), prefixes.removeLast()));
           }
           unions.add(new UnionCursor(map, prefixes, bounded.keys(), range));
         }
       }
     }
+    int maxEntries = splits.size() + range.maxEntries();
+    PageBuilder page =
+        new PageBuilder(range.interval(), range.descending(), maxEntries, MAX_READ_LEAVES);
+    splits.forEach(page::addEntry);
     return buildMatches(unions, page);
   }
 
-  static @Nullable Split findSplit(TreeNode page) {
-    byte[] value = page.getEntryCount() == 1 ? page.getEntry(0).value() : null;
-    return value == null || value[0] != SPLIT
-        ? null
-        : new Split(
-            ByteBuffer.wrap(value).getShort(1),
-            Arrays.copyOfRange(value, HEADER_BYTES, value.length));
+  static boolean isMatch(TreeEntry entry) {
+    return entry.value()[0] == MATCH;
+  }
+
+  static Split decodeSplit(TreeEntry split) {
+    byte[] value = split.value();
+    return new Split(
+        ByteBuffer.wrap(value).getShort(1), Arrays.copyOfRange(value, HEADER_BYTES, value.length));
   }
 
   /** Returns the map's entry that {@code match} stands for. */

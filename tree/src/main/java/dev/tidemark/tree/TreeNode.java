@@ -60,6 +60,14 @@ public record TreeNode(
     return level == 0;
   }
 
+  List<TreeEntry> listEntries() {
+    List<TreeEntry> entries = new ArrayList<>(getEntryCount());
+    for (int index = 0; index < getEntryCount(); index++) {
+      entries.add(getEntry(index));
+    }
+    return entries;
+  }
+
   public int getEntryCount() {
     return offsets.length - 1;
   }

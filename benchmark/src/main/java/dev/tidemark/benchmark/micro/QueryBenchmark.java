@@ -91,7 +91,8 @@ public final class QueryBenchmark {
 
   private void loadArticles() {
     if (database.<Long>read(articles::countMembers) < articleCount) {
-      Stream<Article> values = IntStream.range(0, articleCount).mapToObj(QueryBenchmark::createArticle);
+      Stream<Article> values =
+          IntStream.range(0, articleCount).mapToObj(QueryBenchmark::createArticle);
       measureOnce("load", () -> articles.insertAbsent(BY_SLUG, values));
     }
     measureOnce("buildMemberCount", articles::buildMemberCount);
@@ -122,7 +123,10 @@ public final class QueryBenchmark {
         tx ->
             readPage(
                 selectSection(tx)
-                    .intersect(articles.select(tx, BY_AUTHOR).equalTo((long) chooseRank(random, AUTHOR_COUNT)))));
+                    .intersect(
+                        articles
+                            .select(tx, BY_AUTHOR)
+                            .equalTo((long) chooseRank(random, AUTHOR_COUNT)))));
     measureQuery(
         "word and section",
         tx -> readPage(selectWords(tx).equalTo(chooseWord(random)).intersect(selectSection(tx))));
@@ -137,7 +141,9 @@ public final class QueryBenchmark {
       int prefixLength = length;
       measureQuery(
           "prefix of " + length + " letters",
-          tx -> readPage(selectWords(tx).startingWith(chooseWord(random).substring(0, prefixLength))));
+          tx ->
+              readPage(
+                  selectWords(tx).startingWith(chooseWord(random).substring(0, prefixLength))));
     }
   }
 
@@ -167,7 +173,9 @@ public final class QueryBenchmark {
   }
 
   private IndexQuery<Article, String, String> selectSection(ObjectSnapshot snapshot) {
-    return articles.select(snapshot, BY_SECTION).equalTo("section" + chooseRank(random, SECTION_COUNT));
+    return articles
+        .select(snapshot, BY_SECTION)
+        .equalTo("section" + chooseRank(random, SECTION_COUNT));
   }
 
   private IndexQuery<Article, String, Void> selectWords(ObjectSnapshot snapshot) {

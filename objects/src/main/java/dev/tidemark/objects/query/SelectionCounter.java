@@ -8,15 +8,25 @@ import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.PrefixSet;
 import dev.tidemark.tree.TreeEntry;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the keys of a selection and counts its entries, from a {@link CountMap} where it can. */
+/**
+ * Lists the keys of a selection and counts its entries, from a {@link CountMap} where it can.
+ *
+ * @param isMultiValued whether a member can have several keys, of which a cursor shows one
+ */
 public record SelectionCounter(
-    EntrySelection selection, Function<MapHandle, MapReader> maps, boolean descending) {
+    EntrySelection selection,
+    Function<MapHandle, MapReader> maps,
+    boolean descending,
+    boolean isMultiValued) {
   /** Returns the first {@code maxCount} keys that have a selected entry. */
   public Stream<byte[]> streamKeys(int maxCount) {
     return (selection.hasOnlyKeyConditions()
@@ -38,6 +48,8 @@ public record SelectionCounter(
       counts = CountMap.readCounts(maps.apply(keyCounts), keys, descending, createHint(maxCount));
     } else if (selection.hasOnlyKeyConditions() && keys instanceof PrefixSet.Bounded bounded) {
       counts = CountMap.scanCounts(maps.apply(selection.condition().map()), bounded, descending);
+    } else if (!isMultiValued) {
+      counts = groupEntries();
     } else {
       counts =
           streamAllKeys(Integer.MAX_VALUE)
@@ -51,10 +63,8 @@ public record SelectionCounter(
    * Returns the number of entries if {@code counts} gives it.
    *
    * @param hasKeyCounts whether that has more than the total
-   * @param isMultiValued whether a member can have several of the keys
    */
-  public OptionalLong findEntryCount(
-      MapHandle counts, boolean hasKeyCounts, boolean isMultiValued) {
+  public OptionalLong findEntryCount(MapHandle counts, boolean hasKeyCounts) {
     KeyCondition condition = selection.condition();
     boolean omitsRepetitions =
         isMultiValued
@@ -69,6 +79,16 @@ public record SelectionCounter(
     return hasKeyCounts
         ? OptionalLong.of(streamCounts(counts, Integer.MAX_VALUE).mapToLong(KeyCount::count).sum())
         : OptionalLong.empty();
+  }
+
+  private Stream<KeyCount> groupEntries() {
+    NavigableMap<byte[], Long> countsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    CountMap.streamEntries(
+            selection.openCursor(maps, List.of(), List.of(), false, CountMap.SCAN_HINT))
+        .forEach(
+            entry -> countsByKey.merge(selection.condition().readKey(entry.key()), 1L, Long::sum));
+    return (descending ? countsByKey.descendingMap() : countsByKey)
+        .entrySet().stream().map(each -> new KeyCount(each.getKey(), each.getValue()));
   }
 
   /** Ignores the filters and the bounds of the suffixes. */
