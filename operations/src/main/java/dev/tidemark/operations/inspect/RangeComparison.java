@@ -23,16 +23,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
-/** Compares every member's copy of a range of OIDs, at a snapshot of its own. Thread-safe. */
+/** Compares every member's copy of a range of OIDs, at a recent snapshot. Thread-safe. */
 final class RangeComparison {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 5;
+  private static final long SNAPSHOT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final TidemarkClient client;
   private final SequencedMap<Integer, ServerChannel> channelsById;
 
   // Guarded by this object's monitor.
+  private long snapshotTid;
+  private long snapshotEndNanos = System.nanoTime();
   private long retiredSetTid;
   private LongPredicate retiredSet = _ -> false;
 
@@ -49,7 +53,7 @@ final class RangeComparison {
   Findings compareRange(long firstOid, long endOid, long nextOid) {
     Findings findings = Findings.createEmpty(firstOid);
     for (int attempt = 1; findings.endOid() < endOid; ) {
-      try (ReadTransaction snapshot = client.beginRead()) {
+      try (ReadTransaction snapshot = beginRecentSnapshot(/* isExpired= */ attempt > 1)) {
         findings =
             findings.appendRange(comparePrefix(snapshot, findings.endOid(), endOid, nextOid));
         attempt = 1;
@@ -63,6 +67,17 @@ final class RangeComparison {
       }
     }
     return findings;
+  }
+
+  /** Ranges share a snapshot for a while, so that not each of them waits for a lagging member. */
+  private synchronized ReadTransaction beginRecentSnapshot(boolean isExpired) {
+    if (!isExpired && System.nanoTime() - snapshotEndNanos < 0) {
+      return client.beginAt(snapshotTid);
+    }
+    ReadTransaction snapshot = client.beginRead();
+    snapshotTid = snapshot.getSnapshotTid();
+    snapshotEndNanos = System.nanoTime() + SNAPSHOT_LIFETIME_NANOS;
+    return snapshot;
   }
 
   /** Compares the part of the range that every server has answered. */

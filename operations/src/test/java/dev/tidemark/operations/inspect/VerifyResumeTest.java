@@ -1,22 +1,29 @@
 package dev.tidemark.operations.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.ServerChannel;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VerifyResumeTest {
-  private final EmbeddedServer server = EmbeddedServer.start();
+  private final EmbeddedServer server = EmbeddedServer.start(Map.of("history.pin_grace", "1s"));
   private final TidemarkClient client = server.createClientBuilder().connect();
   @TempDir Path directory;
 
@@ -60,6 +67,26 @@ class VerifyResumeTest {
       Files.writeString(getStateFile(), content);
       runVerify().assertFailure(ExitCode.USAGE, "is not a state");
       assertThat(getStateFile()).hasContent(content);
+    }
+  }
+
+  @Test
+  void comparisonOutlastsARestartAndTheExpiryOfItsSnapshot() {
+    long oid = client.run(transaction -> transaction.create(new byte[1]));
+    ConnectionOptions options = new ConnectionOptions();
+    Commands.createCommandLine(options).parseArgs("--servers", server.getAddress());
+    try (Cluster cluster = new Cluster(options, "verify");
+        ServerChannel channel = cluster.openChannel(server.getAddress())) {
+      RangeComparison comparison = new RangeComparison(client, new TreeMap<>(Map.of(0, channel)));
+      assertThat(comparison.compareRange(0, oid + 1, oid + 1).objectCount()).isEqualTo(1);
+
+      long firstTid = client.getLastTid();
+      server.restart();
+      long deleteTid = client.beginLatest().delete(oid).commit();
+      await().until(() -> client.getHistory().trimHistory(deleteTid) > firstTid);
+
+      assertThat(comparison.compareRange(0, oid + 1, oid + 1))
+          .isEqualTo(Findings.createEmpty(oid + 1));
     }
   }
 
