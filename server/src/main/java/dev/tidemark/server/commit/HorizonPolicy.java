@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * gradually, so that it stops as soon as enough space is reclaimed. The commit scheduler owns it.
  */
 final class HorizonPolicy {
-  private static final int MAX_HISTORY_PERCENT_OF_DISK = 25;
+  /** Freed space lags behind the horizon, so the margin grows with the history. */
+  private static final int MAX_HISTORY_BYTES_PER_FREE_BYTE = 16;
+
   private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
 
   /** Each tick under disk pressure drops this fraction of the history: half of it in 140 s. */
@@ -58,7 +60,7 @@ final class HorizonPolicy {
       Timeline timeline, long horizonTid, long historyBytes, DiskSpace disk, long nowNanos) {
     long pinnedTid = getPinnedTid(nowNanos);
     Duration retention = settings.historyRetention();
-    if (historyBytes > disk.totalBytes() / 100 * MAX_HISTORY_PERCENT_OF_DISK
+    if (historyBytes / MAX_HISTORY_BYTES_PER_FREE_BYTE > disk.freeBytes()
         || disk.freeBytes() < 4 * settings.minFreeBytes()) {
       Duration previous =
           shortenedRetention == null ? timeline.getAge(horizonTid) : shortenedRetention;

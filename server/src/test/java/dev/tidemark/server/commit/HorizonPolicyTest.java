@@ -10,9 +10,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Each second has one commit, whose TID is that second and which supersedes 1,000 bytes. */
+/** Each second has one commit, whose TID is that second and which supersedes 12.6 MB. */
 class HorizonPolicyTest {
   private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
+  private static final long BYTES_PER_SECOND = 12_600_000;
   private static final long AMPLE_BYTES = 1L << 50;
 
   private final HorizonPolicy policy = new HorizonPolicy(ServerSettings.DEFAULTS, 0);
@@ -29,10 +30,17 @@ class HorizonPolicyTest {
   }
 
   @Test
-  void shortensHistoryOnlyToItsShareOfTheDisk() {
+  void keepsTheDefaultHistoryOnADiskThatItAlmostFills() {
+    disk = new DiskSpace(100_000_000_000L, 3_000_000_000_000L);
+    runTicks(2 * DAY_SECONDS);
+    assertThat(getHistorySeconds()).isBetween(25 * 3600L, 27 * 3600L);
+  }
+
+  @Test
+  void shortensHistoryOnlyToItsMultipleOfTheFreeSpace() {
     runTicks(DAY_SECONDS);
     long allowedSeconds = DAY_SECONDS / 2;
-    disk = new DiskSpace(AMPLE_BYTES, 4 * 1000 * allowedSeconds);
+    disk = new DiskSpace(BYTES_PER_SECOND * allowedSeconds / 16, AMPLE_BYTES);
     runTicks(10);
     assertThat(getHistorySeconds()).isGreaterThan(DAY_SECONDS * 9 / 10);
 
@@ -94,7 +102,7 @@ class HorizonPolicyTest {
           Math.max(
               horizonTid,
               policy.computeHorizon(
-                  timeline, horizonTid, 1000 * getHistorySeconds(), disk, nowNanos));
+                  timeline, horizonTid, BYTES_PER_SECOND * getHistorySeconds(), disk, nowNanos));
     }
   }
 
