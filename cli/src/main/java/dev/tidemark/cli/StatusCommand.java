@@ -7,6 +7,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.command.Text;
+import dev.tidemark.server.status.CopyStatus;
 import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
@@ -76,6 +77,14 @@ final class StatusCommand implements Callable<Integer> {
     if (status.servers().stream()
         .anyMatch(server -> !server.site().isEmpty() || server.lag() != null)) {
       sections.add(formatSites(status));
+    }
+    for (ClusterStatus.Server server : status.servers()) {
+      CopyStatus copy = server.status() == null ? null : server.status().copy();
+      if (copy != null) {
+        sections.add(
+            "Server %s copies the store of server %s: %s"
+                .formatted(server.memberId(), copy.sourceId(), copy.progress().formatText()));
+      }
     }
     status.servers().stream()
         .flatMap(server -> Stream.ofNullable(server.error()))
@@ -164,6 +173,9 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String describeState(ServerStatus status) {
+    if (status.copy() != null) {
+      return "copying";
+    }
     if (status.draining()) {
       return "draining";
     }

@@ -43,7 +43,9 @@ class ClusterStatusTest {
           0,
           List.of(MEMBER),
           Map.of(),
-          List.of());
+          List.of(),
+          0,
+          null);
 
   @Test
   void degradedServerMakesTheClusterUnhealthy() {

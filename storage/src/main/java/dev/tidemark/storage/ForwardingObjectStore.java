@@ -47,6 +47,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long getHistoryFloorTid() {
+    return store.getHistoryFloorTid();
+  }
+
+  @Override
   public long getCurrentTid(long oid) {
     return store.getCurrentTid(oid);
   }
@@ -139,6 +144,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public boolean lacksNodeMirror() {
     return store.lacksNodeMirror();
+  }
+
+  @Override
+  public long estimateIndexMemoryBytes() {
+    return store.estimateIndexMemoryBytes();
   }
 
   @Override

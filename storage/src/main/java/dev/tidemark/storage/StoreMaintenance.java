@@ -45,6 +45,11 @@ public interface StoreMaintenance {
    */
   void exportTo(Path directory);
 
+  /** Estimates the memory of the index, outside the heap. */
+  default long estimateIndexMemoryBytes() {
+    return 0;
+  }
+
   /** Returns the disk space in use. */
   long getSizeBytes();
 

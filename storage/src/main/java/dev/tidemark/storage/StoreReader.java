@@ -19,6 +19,14 @@ public interface StoreReader {
   long getLastTid();
 
   /**
+   * Returns the oldest snapshot of which a store copy has brought every version, or 0. A load below
+   * it may fail as damaged, but never returns another version.
+   */
+  default long getHistoryFloorTid() {
+    return 0;
+  }
+
+  /**
    * Returns the version at {@code snapshotTid}. Its end is the next version's start if that was
    * applied before this call, and may be so if it is being applied. The envelope may be compressed
    * or not, whichever way it was written.

@@ -33,7 +33,7 @@ public final class JobsCommand extends ScenarioCommand {
   }
 
   /** The workload's objects then take 15 GB. */
-  private static final int DEFAULT_OBJECT_COUNT = 3_300_000;
+  private static final int DEFAULT_OBJECT_COUNT = 5_400_000;
 
   /** A backlog is written this many times as fast as the load would write it. */
   private static final int BACKLOG_SCALE = 4;

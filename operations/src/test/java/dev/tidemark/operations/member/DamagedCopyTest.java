@@ -62,13 +62,20 @@ class DamagedCopyTest {
               .isEqualTo(createData(index));
         }
       }
+      assertThat(readLog(cluster, 2)).contains("Installed the copy");
+
+      // Without its own state, the receiver has no intact record of the second object either.
+      FileTrees.deleteTree(cluster.getDataDirectory(2));
+      restartServer(cluster, 2);
+      checkObjects(cluster, 2, oids.subList(0, 1));
       assertThat(readLog(cluster, 2))
-          .contains("Installed the copy", "Object " + oids.get(2) + " stays damaged");
+          .doesNotContain("Object " + oids.get(0) + " stays damaged")
+          .contains("Object " + oids.get(2) + " stays damaged");
     }
   }
 
   @Test
-  void copiesStandbyIfIndexOfPrimaryIsDamaged() throws IOException {
+  void copiesIntactObjectsIfIndexFilesOfPrimaryAreDamaged() throws IOException {
     try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
       List<Long> oids = createObjectsAndOutdateReceiver(cluster);
       int primary = TestCluster.waitForPrimary(cluster);
@@ -81,7 +88,8 @@ class DamagedCopyTest {
 
       restartServer(cluster, 2);
 
-      assertThat(readLog(cluster, 2)).contains("Installed the copy of server " + (1 - primary));
+      assertThat(readLog(cluster, 2)).contains("Installed the copy");
+      restartServer(cluster, 2);
       checkObjects(cluster, 2, oids);
     }
   }

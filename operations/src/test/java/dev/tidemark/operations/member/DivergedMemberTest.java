@@ -62,7 +62,7 @@ class DivergedMemberTest {
           .hasMessageContaining("contradict");
       assertThatThrownBy(() -> TestCluster.restartServer(cluster, 2))
           .hasMessageContaining("contradict");
-      assertThat(TestCluster.readLog(cluster, 2)).contains("Verifying the copy");
+      assertThat(TestCluster.readLog(cluster, 2)).contains("offers its state at index");
 
       cluster.stop();
       TestCluster.setMarkerExpiry(cluster, 2, "1s");

@@ -116,7 +116,10 @@ public final class Settings {
               "replication.retained_size", LogSettings.DEFAULT_RETAINED_BYTES, "0B", "1024TiB"));
 
   public static final Setting<Long> COPY_RATE =
-      register(Setting.createSize("replication.copy_rate", 200L << 20, "1MiB", "1TiB"));
+      register(Setting.createSize("replication.copy_rate", 1L << 40, "1MiB", "1TiB"));
+
+  public static final Setting<Long> COPY_HISTORY_SIZE =
+      register(Setting.createSize("replication.copy_history_size", 1L << 30, "0B", "1024TiB"));
 
   // The keys of each [[members]] table.
   static final Setting<Integer> ID = Setting.createInteger("id", null, 0, MAX_MEMBER_ID);

@@ -21,11 +21,12 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a directory a durable copy of an {@link Export}. It keeps no record of its progress: each
- * chunk that an earlier attempt left is compared with the source's by digest, so resuming is safe
- * after a power loss, with a newer export and with another source. It reads those chunks from the
- * device, because after a failed sync the page cache holds bytes that are never written. The caller
- * must verify the records of the copy, which has all damage of the source. One thread uses it.
+ * Makes a directory a durable copy of an {@link Export}'s files. It keeps no record of its
+ * progress: each chunk that an earlier attempt left is compared with the source's by digest, so
+ * resuming is safe after a power loss, with a newer export and with another source. It reads those
+ * chunks from the device, because after a failed sync the page cache holds bytes that are never
+ * written. The caller must verify the records of the copy, which has all damage of the source. One
+ * thread uses it.
  */
 final class CopyDownload {
   /** Bounds the dirty pages, whose write-back would delay the fsyncs of the log. */
@@ -129,9 +130,7 @@ final class CopyDownload {
       byte[] present = findPresentChunk(directFile, offset, file.sizeBytes());
       byte[] presentDigest = present == null ? null : Chunks.computeDigest(present, 0);
       byte[] reply =
-          source.readChunk(
-              new ChunkRequest(
-                  export.id(), fileIndex, offset, presentDigest, /* zeroFill= */ true));
+          source.readChunk(new ChunkRequest(export.id(), fileIndex, offset, presentDigest));
       if (!Arrays.equals(reply, presentDigest)
           && (reply.length != Chunks.DIGEST_BYTES + length
               || !Arrays.equals(

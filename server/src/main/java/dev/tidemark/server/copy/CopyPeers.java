@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 /**
  * The servers that can supply a store copy, or a record that is damaged in it.
  *
- * @param members the other members, the primary first
+ * @param members the other members, in the order in which they are tried
  * @param receiverIsVoter whether the receiver is a voter in the primary's membership
  * @param receiverIsVerified whether the receiver counts toward quorums
  * @param isPeerVerified tests whether another member counts toward quorums now; it may block

@@ -2,65 +2,114 @@ package dev.tidemark.server.copy;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.replication.Member;
-import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.CopiedVersion;
+import dev.tidemark.storage.CopiedVersion.Unreadable;
+import dev.tidemark.storage.CopiedVersion.Whole;
+import dev.tidemark.storage.segment.StoreImporter;
 import dev.tidemark.transport.control.ControlException;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repairs the current records of a store copy before it is installed. One thread uses it. */
+/**
+ * Gets the versions that the source of a copy cannot read from other servers. One that none can
+ * supply stays damaged, since a refusal would block every replacement of a member. Thread-safe.
+ */
 public final class CopyRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyRepair.class);
 
-  private final RepairSource source;
-  private final CopyPeers peers;
-  private final ObjectStore repairingStore;
+  /** Asks the servers for one version. It may block, and throws to fail the attempt. */
+  public interface VersionFinder {
+    /** Returns null if no server has it. */
+    @Nullable Version findVersion(RepairRequest request);
+  }
 
-  /** The members that have answered that they cannot supply the current object. */
-  private final Set<Integer> answeredIds = new HashSet<>();
+  private final StoreImporter importer;
+  private final VersionFinder finder;
+  private final long floorTid;
+  private final long lastTid;
 
-  /** Asks {@code receiver} first, whose old state may hold the last intact copy of a record. */
-  public CopyRepair(ObjectStore copy, RepairSource source, Member receiver, CopyPeers peers) {
-    this.source = source;
-    this.peers = peers;
-    List<Member> members = Stream.concat(Stream.of(receiver), peers.members().stream()).toList();
-    repairingStore = new RepairingStore(copy, this::fetchVersion, () -> members, () -> {});
+  CopyRepair(StoreImporter importer, VersionFinder finder, long floorTid, long lastTid) {
+    this.importer = importer;
+    this.finder = finder;
+    this.floorTid = floorTid;
+    this.lastTid = lastTid;
+  }
+
+  /** Imports a chunk's versions, and replacements of the unreadable ones. */
+  void importVersions(List<CopiedVersion> versions) {
+    int startIndex = 0;
+    for (int index = 0; index < versions.size(); index++) {
+      if (versions.get(index) instanceof Unreadable unreadable) {
+        importer.importVersions(versions.subList(startIndex, index));
+        replaceVersion(unreadable);
+        startIndex = index + 1;
+      }
+    }
+    importer.importVersions(versions.subList(startIndex, versions.size()));
+  }
+
+  /** Imports {@code missing}, after the predecessors that it hides. */
+  private void replaceVersion(Unreadable missing) {
+    long oid = missing.oid();
+    long firstTid = missing.startTid() == 0 ? missing.tid() : missing.startTid();
+    long importedTid = importer.getImportedTid(oid);
+    if (firstTid <= importedTid) {
+      return;
+    }
+    Version newest = finder.findVersion(new RepairRequest(oid, firstTid, missing.tid()));
+    if (newest == null || (missing.startTid() != 0 && newest.startTid() != missing.startTid())) {
+      importDamagedVersion(missing);
+    } else if (newest.startTid() > importedTid) {
+      boolean hasPredecessor =
+          !missing.hidesPredecessors() || importPredecessors(oid, newest.startTid(), importedTid);
+      importer.importVersion(new Whole(oid, newest.startTid(), newest.envelope()), hasPredecessor);
+    }
+  }
+
+  private void importDamagedVersion(Unreadable missing) {
+    if (missing.startTid() == 0 && missing.tid() == lastTid) {
+      // Validation needs the exact TID. In a later export, this version is superseded.
+      throw new ControlException(
+          ErrorCode.OVERLOADED,
+          "No server knows which version object %s has at TID %s"
+              .formatted(missing.oid(), lastTid));
+    }
+    LOGGER.error(
+        "Object {} stays damaged in the copy at TID {}: no server has that version",
+        missing.oid(),
+        missing.tid());
+    importer.importVersions(List.of(missing));
   }
 
   /**
-   * Repairs the object, or leaves it damaged if {@linkplain CopyPeers#hasQuorum a quorum} lacks it.
-   *
-   * @throws ControlException if too many members are silent
+   * Imports the versions between {@code importedTid} and {@code endTid}, and returns whether the
+   * store then has the one that ends at {@code endTid}. They are found newest first and imported
+   * oldest first, so each is fetched twice instead of being held in memory.
    */
-  public void repairObject(long oid) {
-    answeredIds.clear();
-    try {
-      var _ = repairingStore.load(oid, repairingStore.getLastTid());
-    } catch (DamagedRecordException damage) {
-      if (!peers.hasQuorum(answeredIds)) {
-        throw new ControlException(
-            ErrorCode.UNAVAILABLE,
-            "The copy waits for a silent voter, which may have an intact record: "
-                + damage.getMessage());
+  private boolean importPredecessors(long oid, long endTid, long importedTid) {
+    LongArrayList startTids = new LongArrayList();
+    boolean hasPredecessor = true;
+    for (long tid = endTid - 1; tid >= floorTid && tid > importedTid; ) {
+      Version version = finder.findVersion(new RepairRequest(oid, tid, tid));
+      hasPredecessor = version != null;
+      if (version == null || version.startTid() <= importedTid) {
+        break;
       }
-      LOGGER.error("Object {} stays damaged in the copy: {}", oid, damage.getMessage());
+      startTids.add(version.startTid());
+      tid = version.startTid() - 1;
     }
-  }
-
-  private Version fetchVersion(Member member, RepairRequest request, long expectedBytes) {
-    answeredIds.add(member.id());
-    try {
-      return source.fetchVersion(member, request, expectedBytes);
-    } catch (ControlException failure) {
-      if (failure.getCode() == ErrorCode.UNAVAILABLE) {
-        answeredIds.remove(member.id());
+    for (int index = startTids.size() - 1; index >= 0; index--) {
+      long startTid = startTids.getLong(index);
+      long versionEndTid = index == 0 ? endTid : startTids.getLong(index - 1);
+      Version version = finder.findVersion(new RepairRequest(oid, startTid, versionEndTid - 1));
+      if (version != null) {
+        importer.importVersion(new Whole(oid, startTid, version.envelope()), hasPredecessor);
       }
-      throw failure;
+      hasPredecessor = version != null;
     }
+    return hasPredecessor;
   }
 }

@@ -7,47 +7,26 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the source of each attempt at a store copy: the primary, unless its files are damaged.
- * Other failures do not change the source, and a failover does so only after a timeout, because
- * another server's files may have another layout, which restarts the copy. If every source has lost
- * some history, it selects the one whose intact history is the longest. One thread uses it.
+ * Selects the source of each attempt at a store copy: the first member, unless its files are
+ * damaged. If every source has lost part of its change log, it selects the one whose intact part is
+ * the longest. One thread uses it.
  */
 final class CopySourceSelector {
   /** The damage TID of a state that cannot be opened. */
   private static final long UNUSABLE = Long.MAX_VALUE;
 
-  private static final long MAX_RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  /** Limits the wait for a source that never returns to this fraction of the time at stake. */
-  private static final int RESUME_TIMEOUT_DIVISOR = 4;
-
-  /** {@code transferNanos} is the total of the attempts that used this source. */
-  private record Interruption(int sourceId, long transferNanos, long failureNanos) {
-    boolean isResumable(long nowNanos) {
-      return nowNanos - failureNanos
-          < Math.min(MAX_RESUME_TIMEOUT_NANOS, transferNanos / RESUME_TIMEOUT_DIVISOR);
-    }
-  }
-
-  private @Nullable Interruption interruption;
   private final Map<Integer, Long> damageTidsById = new HashMap<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Set<Integer> answeredIds = new HashSet<>();
 
   /**
-   * Returns the source of an interrupted transfer, the first member that has not been tried, or
-   * else the least damaged one. If none is usable, all get another attempt, since a damaged server
-   * may have replaced its state meanwhile.
+   * Returns the first member that has not been tried, or else the least damaged one. If none is
+   * usable, all get another attempt, since a damaged server may have replaced its state meanwhile.
    */
-  Member selectSource(CopyPeers peers, long nowNanos) {
-    Optional<Member> source =
-        findResumableSource(peers, nowNanos)
-            .or(() -> findUntriedSource(peers))
-            .or(() -> findLeastDamagedSource(peers));
+  Member selectSource(CopyPeers peers) {
+    Optional<Member> source = findUntriedSource(peers).or(() -> findLeastDamagedSource(peers));
     if (source.isPresent()) {
       return source.get();
     }
@@ -75,22 +54,6 @@ final class CopySourceSelector {
     return accepted;
   }
 
-  /** Records that a transfer from {@code source} failed after {@code transferNanos}. */
-  void recordInterruption(Member source, long transferNanos, long nowNanos) {
-    long earlierNanos =
-        interruption != null && interruption.sourceId() == source.id()
-            ? interruption.transferNanos()
-            : 0;
-    interruption = new Interruption(source.id(), earlierNanos + transferNanos, nowNanos);
-  }
-
-  private Optional<Member> findResumableSource(CopyPeers peers, long nowNanos) {
-    Interruption last = interruption;
-    return last == null || !last.isResumable(nowNanos)
-        ? Optional.empty()
-        : peers.members().stream().filter(member -> member.id() == last.sourceId()).findFirst();
-  }
-
   private Optional<Member> findUntriedSource(CopyPeers peers) {
     return peers.members().stream()
         .filter(member -> !damageTidsById.containsKey(member.id()))
@@ -112,7 +75,6 @@ final class CopySourceSelector {
   }
 
   private void recordDamageTid(Member source, long damageTid) {
-    interruption = null;
     damageTidsById.put(source.id(), damageTid);
     answeredIds.add(source.id());
   }

@@ -7,26 +7,23 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.transport.control.ControlException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store whose blocking loads replace a damaged record with another server's copy. Thread-safe.
+ * A store whose blocking loads replace a damaged record with another server's copy. They get the
+ * history that a store copy has left out in the same way. Thread-safe.
  */
 public final class RepairingStore extends ForwardingObjectStore {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairingStore.class);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final RepairSource source;
   private final Supplier<List<Member>> peers;
   private final Runnable onRepair;
-  private final PeerOutages outages = new PeerOutages();
+  private final PeerRetries retries = new PeerRetries();
 
   public RepairingStore(
       ObjectStore store, RepairSource source, Supplier<List<Member>> peers, Runnable onRepair) {
@@ -45,43 +42,15 @@ public final class RepairingStore extends ForwardingObjectStore {
     }
   }
 
-  /** Asks every peer in turn, and then again those that were late or silent. */
   private Version repairFromAnyPeer(long oid, long snapshotTid, DamagedRecordException damage) {
-    long startNanos = System.nanoTime();
-    List<Member> remainingPeers = new ArrayList<>(peers.get());
     StringBuilder message = new StringBuilder(String.valueOf(damage.getMessage()));
-    while (true) {
-      for (Member peer : List.copyOf(remainingPeers)) {
-        try {
-          return repairFromPeer(peer, oid, snapshotTid, damage);
-        } catch (ControlException failure) {
-          if (!shouldRetry(peer, failure, startNanos)) {
-            remainingPeers.remove(peer);
-            message.append(
-                ". Server %s cannot supply it: %s".formatted(peer.id(), failure.getMessage()));
-          }
-        }
-      }
-      if (remainingPeers.isEmpty()) {
-        throw new DamagedRecordException(message.toString());
-      }
-      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+    Version version =
+        retries.askPeers(
+            peers.get(), peer -> repairFromPeer(peer, oid, snapshotTid, damage), message);
+    if (version == null) {
+      throw new DamagedRecordException(message.toString());
     }
-  }
-
-  private static boolean isTransient(ControlException failure) {
-    return failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.OVERLOADED;
-  }
-
-  private boolean shouldRetry(Member peer, ControlException failure, long startNanos) {
-    if (!isTransient(failure)) {
-      outages.recordAnswer(peer.id());
-      return false;
-    }
-    long nowNanos = System.nanoTime();
-    return outages.recordFailure(peer.id(), nowNanos)
-        && nowNanos - startNanos < PeerOutages.TIMEOUT_NANOS
-        && !Thread.currentThread().isInterrupted();
+    return version;
   }
 
   private Version repairFromPeer(
@@ -94,7 +63,6 @@ public final class RepairingStore extends ForwardingObjectStore {
           ErrorCode.DAMAGED_RECORD,
           "Its version has TID %s; expected %s".formatted(intact.startTid(), request.firstTid()));
     }
-    outages.recordAnswer(peer.id());
     store.repair(intact);
     Version repaired;
     try {
@@ -103,6 +71,9 @@ public final class RepairingStore extends ForwardingObjectStore {
     } catch (DamagedRecordException _) {
       throw new ControlException(
           ErrorCode.OVERLOADED, "The commit that superseded the version is not applied yet");
+    }
+    if (snapshotTid < store.getHistoryFloorTid() && repaired.endTid() != Version.OPEN) {
+      return repaired;
     }
     onRepair.run();
     LOGGER.warn(

@@ -13,7 +13,6 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.context.DiskSpace;
-import dev.tidemark.server.copy.CopyDirectories;
 import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;

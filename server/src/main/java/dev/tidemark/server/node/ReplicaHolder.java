@@ -7,8 +7,8 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
-import dev.tidemark.server.copy.CopyDirectories;
 import dev.tidemark.server.copy.CopyExports;
+import dev.tidemark.server.copy.CopyExports.ExportedState;
 import dev.tidemark.server.copy.CopyPeers;
 import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
@@ -18,12 +18,13 @@ import dev.tidemark.server.copy.LogHolds;
 import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RemoteLogHolds;
 import dev.tidemark.server.copy.RepairRequest;
-import dev.tidemark.server.directory.StateDirectory;
+import dev.tidemark.server.directory.CopyDirectories;
 import dev.tidemark.server.job.JobThrottle;
 import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.replica.Resources;
+import dev.tidemark.server.status.CopyStatus;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
@@ -31,7 +32,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -39,7 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +54,14 @@ import org.slf4j.LoggerFactory;
 final class ReplicaHolder implements LogListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHolder.class);
   private static final Duration COPY_REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HOLD_REQUEST_TIMEOUT = Duration.ofMillis(500);
   private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private final NodeResources node;
   private final Resources resources = new Resources();
   private final CopyDirectories directories;
+  private final CopyHost host;
   private final CopyExports exports;
   private final BackupService backups;
   private final LogHolds logHolds;
@@ -76,6 +81,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     this.node = node;
     directories = node.directory().getCopyDirectories();
     directories.finishInstallation();
+    host = resources.add(new CopyHost(node, this::getReplica));
     exports =
         new CopyExports(
             directories.disk(),
@@ -94,12 +100,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
             node::listPeers);
     receiver =
         new CopyReceiver(
-            node.config().getSelf().id(),
-            directories,
-            connections,
-            remoteLogHolds,
-            this::getAvailableBytes,
-            new CopyVerifier(node, this::getReplica));
+            node.config().getSelf().id(), directories, connections, remoteLogHolds, host);
     installer =
         resources.add(
             Executors.newSingleThreadExecutor(
@@ -119,6 +120,11 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   BackupService getBackupService() {
     return backups;
+  }
+
+  /** Returns null unless this server is receiving a store copy. */
+  @Nullable CopyStatus findCopyStatus() {
+    return receiver.findStatus();
   }
 
   /** Returns the position after which the log must deliver its entries. */
@@ -161,7 +167,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   @Override
   public boolean hasDiskSpace() {
-    return getAvailableBytes() > 0;
+    return host.getAvailableBytes() > 0;
   }
 
   @Override
@@ -178,7 +184,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   private LogPosition installCopy(Member primary, long minimumIndex) {
     CopyReceiver.Download download;
     try {
-      download = receiver.downloadState(listCopySources(primary), minimumIndex);
+      download = downloadState(primary, minimumIndex);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -194,8 +200,12 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     return getPosition();
   }
 
-  /** Asks {@code primary} for the members, because those of an old or empty log are outdated. */
-  private CopyPeers listCopySources(Member primary) {
+  /**
+   * Asks {@code primary} for the members, because those of an old or empty log are outdated. A copy
+   * leaves out old history only if all other voters have it, so that replacing each loses none.
+   */
+  private CopyReceiver.Download downloadState(Member primary, long minimumIndex)
+      throws IOException {
     List<Member> members =
         node.fetchStatuses(List.of(primary), COPY_REQUEST_TIMEOUT).stream()
             .findAny()
@@ -205,13 +215,29 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
                         ErrorCode.UNAVAILABLE, "Server " + primary.id() + " does not answer"))
             .members();
     int selfId = node.config().getSelf().id();
-    Stream<Member> others =
-        members.stream().filter(member -> member.id() != primary.id() && member.id() != selfId);
-    return new CopyPeers(
-        Stream.concat(Stream.of(primary), others).toList(),
-        members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
-        node.log().isVerified(),
-        this::isPeerVerified);
+    List<Member> others = members.stream().filter(member -> member.id() != selfId).toList();
+    Set<Integer> partialIds =
+        node.fetchStatuses(others, STATUS_TIMEOUT).stream()
+            .filter(status -> status.historyFloorTid() > status.horizonTid())
+            .map(ServerStatus::memberId)
+            .collect(Collectors.toSet());
+    CopyPeers peers =
+        new CopyPeers(
+            others.stream()
+                .sorted(
+                    Comparator.comparing((Member member) -> partialIds.contains(member.id()))
+                        .thenComparing(member -> member.id() != primary.id()))
+                .toList(),
+            members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
+            node.log().isVerified(),
+            this::isPeerVerified);
+    // A new voter is a read replica during its copy, so the rule holds for every receiver.
+    boolean needsAllHistory =
+        others.stream().anyMatch(member -> member.voter() && partialIds.contains(member.id()));
+    return receiver.downloadState(
+        peers,
+        minimumIndex,
+        needsAllHistory ? Long.MAX_VALUE : node.config().get(Settings.COPY_HISTORY_SIZE));
   }
 
   private boolean isPeerVerified(Member peer) {
@@ -237,7 +263,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
       exports.releaseExports(this::isNonMemberServer);
       logHolds.releaseHolds(this::isNonMemberServer);
       // An export holds files and log entries that would otherwise be deleted.
-      exports.releaseIdleExports(getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
+      exports.releaseIdleExports(
+          host.getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
       // Holds yield before commits would be refused, because they grow on every voter at once.
       logHolds.releaseIdleHolds(canHoldLog() ? EXPORT_IDLE_TIMEOUT : Duration.ZERO);
       remoteLogHolds.renewHolds(getPosition().index(), replica.getCore().isCurrent());
@@ -261,10 +288,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     }
   }
 
-  /** A negative {@code memberId} is a backup's. */
   private boolean isNonMemberServer(int memberId) {
-    return memberId >= 0
-        && node.log().getMembers().stream().noneMatch(member -> member.id() == memberId);
+    return node.log().getMembers().stream().noneMatch(member -> member.id() == memberId);
   }
 
   private CopySource.Export createExport(ExportRequest request) {
@@ -276,11 +301,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private boolean canHoldLog() {
-    return getAvailableBytes() > node.config().get(Settings.MIN_FREE_SPACE);
-  }
-
-  private long getAvailableBytes() {
-    return node.diskSpace().get().freeBytes() - node.config().get(Settings.MIN_FREE_SPACE);
+    return host.getAvailableBytes() > node.config().get(Settings.MIN_FREE_SPACE);
   }
 
   private void registerCommands(AdminCommands commands) {
@@ -292,6 +313,14 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
         CopySource.READ_CHUNK_COMMAND,
         Role.ADMIN,
         body -> exports.readChunk(Json.decode(body, ChunkRequest.class)));
+    commands.register(
+        CopySource.PLAN_COMMAND,
+        Role.SERVER,
+        body -> Json.encode(exports.planRanges(Json.decode(body, CopySource.Plan.class))));
+    commands.register(
+        CopySource.READ_VERSIONS_COMMAND,
+        Role.SERVER,
+        body -> exports.readVersions(Json.decode(body, CopySource.Read.class)));
     commands.register(
         CopySource.RELEASE_EXPORT_COMMAND,
         Role.ADMIN,
@@ -331,8 +360,13 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
 
   private final class StateExporter implements CopyExports.Exporter {
     @Override
-    public LogPosition exportState(Path directory) {
-      return replica.exportState(new StateDirectory(directory)).getPosition();
+    public ExportedState exportState(Path changesDirectory, long maxHistoryBytes) {
+      return replica.exportSnapshot(changesDirectory, maxHistoryBytes);
+    }
+
+    @Override
+    public void acquireBytes(long byteCount) {
+      replica.getJobThrottle().acquireBytes(byteCount);
     }
 
     @Override

@@ -10,10 +10,12 @@ import dev.tidemark.server.replica.NodeResources;
 import dev.tidemark.server.replica.Replica;
 import dev.tidemark.server.site.SiteMonitor;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.status.CopyStatus;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.Role;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the commands behind {@code tidemark status}. Thread-safe. */
 final class StatusCommands {
@@ -22,9 +24,15 @@ final class StatusCommands {
   private final NodeResources node;
   private final Supplier<Replica> replica;
   private final SiteMonitor sites;
+  private final Supplier<@Nullable CopyStatus> copyStatus;
   private final long startNanos = System.nanoTime();
 
-  StatusCommands(NodeResources node, Supplier<Replica> replica, SiteMonitor sites) {
+  StatusCommands(
+      NodeResources node,
+      Supplier<Replica> replica,
+      SiteMonitor sites,
+      Supplier<@Nullable CopyStatus> copyStatus) {
+    this.copyStatus = copyStatus;
     this.sites = sites;
     this.node = node;
     this.replica = replica;
@@ -50,6 +58,7 @@ final class StatusCommands {
     ServerCore core = current.getCore();
     ReplicatedState state = core.getState();
     DiskSpace disk = node.diskSpace().get();
+    long floorTid = current.getStore().getHistoryFloorTid();
     return new ServerStatus(
         node.config().getSelf().id(),
         node.config().get(Settings.SITE),
@@ -72,11 +81,13 @@ final class StatusCommands {
         core.getClientCount(),
         current.getStore().getSizeBytes(),
         current.getStore().getHistoryBytes(),
-        state.getTimeline().getAge(state.getHorizonTid()).toSeconds(),
+        state.getTimeline().getAge(Math.max(floorTid, state.getHorizonTid())).toSeconds(),
         disk.freeBytes(),
         disk.totalBytes(),
         node.log().getMembers(),
         core.countClientsBySite(),
-        sites.listLags());
+        sites.listLags(),
+        floorTid,
+        copyStatus.get());
   }
 }

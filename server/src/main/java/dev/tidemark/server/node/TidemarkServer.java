@@ -167,7 +167,8 @@ public final class TidemarkServer implements AutoCloseable {
       memberCommands.register();
       HistoryCommands.register(node.adminCommands(), this::getReplica);
       SiteMonitor sites = resources.add(new SiteMonitor(node, this::getCore));
-      StatusCommands status = new StatusCommands(node, this::getReplica, sites);
+      StatusCommands status =
+          new StatusCommands(node, this::getReplica, sites, () -> replicaHolder.findCopyStatus());
       status.register();
       RecoveryFence fence = new RecoveryFence(node, () -> getCore().getState());
       fence.registerCommands();

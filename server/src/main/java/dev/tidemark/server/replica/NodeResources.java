@@ -3,6 +3,7 @@ package dev.tidemark.server.replica;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.context.DiskSpace;
@@ -11,6 +12,7 @@ import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.Connector;
 import dev.tidemark.transport.control.ControlClient;
+import dev.tidemark.transport.tls.TlsCredentials;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -43,6 +45,20 @@ public record NodeResources(
 
   public PeerConnections createPeerConnections(Duration timeout) {
     return new PeerConnections(address -> connectPeer(address, timeout));
+  }
+
+  /** Like {@link #createPeerConnections}, with an event loop for each connection. */
+  public PeerConnections createBulkConnections(Duration timeout) {
+    TlsCredentials credentials =
+        ConnectionOptions.loadCredentials(config.findCertificateDirectory().orElse(null));
+    return new PeerConnections(
+        address ->
+            ControlClient.connect(
+                address,
+                config.get(Settings.DATABASE_ID),
+                config.getClusterId(),
+                credentials,
+                timeout));
   }
 
   /** Returns the statuses of those {@code members} that answer within {@code timeout}. */

@@ -11,6 +11,7 @@ import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.context.ServerEnvironment;
+import dev.tidemark.server.copy.CopyExports.ExportedState;
 import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.copy.RemoteRepairSource;
 import dev.tidemark.server.copy.RepairRequest;
@@ -29,6 +30,7 @@ import dev.tidemark.storage.segment.NodeMirrorRebuilder;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.storage.segment.StoreSnapshot;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -179,6 +181,18 @@ public final class Replica implements AutoCloseable {
     getChangeLog().exportTo(export.getChangesDirectory());
     export.writeCheckpoint(checkpoint);
     return checkpoint;
+  }
+
+  /** Takes a checkpoint for a store copy, and fills the new {@code changesDirectory}. */
+  public ExportedState exportSnapshot(Path changesDirectory, long maxHistoryBytes) {
+    // It keeps any later checkpoint from raising the horizon above that of the exported one.
+    try (StoreSnapshot _ = store.openSnapshot(0, Long.MAX_VALUE, Long.MAX_VALUE)) {
+      ReplicatedState checkpoint = core.takeCheckpoint();
+      changeLog.exportTo(changesDirectory);
+      return new ExportedState(
+          checkpoint,
+          store.openSnapshot(checkpoint.getHorizonTid(), checkpoint.getLastTid(), maxHistoryBytes));
+    }
   }
 
   public ServerCore getCore() {

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's answer to the command {@value #COMMAND}, as JSON.
@@ -26,7 +27,9 @@ import java.util.function.Function;
  * @param appliedIndex the last entry of the replicated log that it has applied
  * @param commitCount a counter of the applied commits, which all members share
  * @param horizonTid the oldest readable snapshot
- * @param historySeconds how far back {@code horizonTid} reaches, not counting downtime
+ * @param historyFloorTid its loads of older snapshots ask other servers, after a store copy
+ * @param copy null unless it is receiving a store copy
+ * @param historySeconds how far back its own history reaches, not counting downtime
  * @param historyBytes the part of {@code storeBytes} that superseded versions hold
  * @param memberLags empty except on the primary of a cluster with sites or read replicas
  */
@@ -57,7 +60,9 @@ public record ServerStatus(
     long totalDiskBytes,
     List<Member> members,
     Map<String, Long> clientCountsBySite,
-    List<MemberLag> memberLags) {
+    List<MemberLag> memberLags,
+    long historyFloorTid,
+    @Nullable CopyStatus copy) {
   public static final String COMMAND = "status";
 
   /** Answered with an array of {@link ClientStatus}. */

@@ -6,16 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.FileTrees;
-import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Mutation.Put;
-import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.Export;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
 import dev.tidemark.server.copy.CopySource.ExportedFile;
-import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.segment.SegmentObjectStore;
-import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.storage.segment.SegmentSettings;
+import dev.tidemark.storage.segment.StoreEnvironment;
 import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +31,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyDownloadTest {
   private static final int CHUNK_BYTES = CopySource.CHUNK_BYTES;
-  private static final LogPosition POSITION = new LogPosition(2, 40);
+  private static final ReplicatedState STATE = ReplicatedState.createEmpty(new UUID(1, 2));
 
   @TempDir Path directory;
   private final Map<String, byte[]> files = new TreeMap<>();
@@ -51,6 +50,13 @@ class CopyDownloadTest {
   private Disk disk = Disk.SYSTEM;
   private CopyExports exports;
   private Path target;
+
+  @AutoClose
+  private final SegmentObjectStore store =
+      SegmentObjectStore.open(
+          StoreEnvironment.createDeterministic(new MemoryDisk(0), () -> 0),
+          Path.of("/store"),
+          new SegmentSettings(0.4, 4096, 4096, 2048, Duration.ZERO, Duration.ZERO));
 
   @BeforeEach
   void createSource() {
@@ -137,10 +143,14 @@ class CopyDownloadTest {
     CopyExports.Exporter exporter =
         new CopyExports.Exporter() {
           @Override
-          public LogPosition exportState(Path root) throws IOException {
+          public void acquireBytes(long byteCount) {}
+
+          @Override
+          public CopyExports.ExportedState exportState(Path root, long maxHistoryBytes)
+              throws IOException {
             sourceDisk.replaceFile(root.resolve("segment"), content);
             sourceDisk.markUnreadable(root.resolve("segment"), blockOffset + 600, 1);
-            return POSITION;
+            return new CopyExports.ExportedState(STATE, store.openSnapshot(0, 0, 0));
           }
 
           @Override
@@ -154,34 +164,6 @@ class CopyDownloadTest {
 
     Arrays.fill(content, blockOffset, blockOffset + Disk.BLOCK_BYTES, (byte) 0);
     assertThat(target.resolve("segment")).hasBinaryContent(content);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 75, message = "bytes sent by the second source")
-  void resumesFromSourceWhoseSegmentsWereSealedElsewhere() throws IOException {
-    int objectCount = 4;
-    for (boolean backedUp : new boolean[] {true, false}) {
-      Path root = directory.resolve("backed-up-" + backedUp);
-      try (ObjectStore store = SegmentObjectStore.open(root.resolve("store"))) {
-        for (int tid = 1; tid <= objectCount; tid++) {
-          byte[] envelope = Envelope.encode(createBytes(CHUNK_BYTES + tid), new long[0]);
-          store.apply(tid, List.of(new Put(tid, envelope)));
-          if (backedUp && tid == 1) {
-            store.exportTo(root.resolve("backup"));
-          }
-        }
-        store.exportTo(root.resolve("objects"));
-      }
-      files.clear();
-      for (Path file : FileTrees.listFiles(root.resolve("objects"))) {
-        files.put(root.relativize(file).toString(), Files.readAllBytes(file));
-      }
-      transferredBytes = 0;
-      exports.releaseIdleExports(Duration.ZERO);
-      download(Long.MAX_VALUE);
-    }
-
-    assertThat(transferredBytes).as("bytes sent by the second source").isLessThan(CHUNK_BYTES);
   }
 
   @Test
@@ -219,7 +201,15 @@ class CopyDownloadTest {
 
   @Test
   void refusesPathOutsideTarget() {
-    Export export = new Export(UUID.randomUUID(), POSITION, List.of(new ExportedFile("../x", 1)));
+    Export export =
+        new Export(
+            UUID.randomUUID(),
+            STATE.getPosition(),
+            new byte[0],
+            List.of(new ExportedFile("../x", 1)),
+            0,
+            0,
+            0);
     assertThatThrownBy(
             () -> new CopyDownload(disk, exports, export, target, _ -> {}).prepareDirectory())
         .hasMessageContaining("outside the export");
@@ -236,21 +226,21 @@ class CopyDownloadTest {
 
   @Test
   void keepsExportAndLogUntilRelease() throws IOException {
-    Export export = exports.createExport(new ExportRequest(1, 0));
+    Export export = exports.createExport(new ExportRequest(1, -1, 0));
     exports.releaseIdleExports(Duration.ofHours(1));
-    assertThat(exports.createExport(new ExportRequest(1, 0))).isEqualTo(export);
-    assertThat(heldIndexes).containsExactly(40L);
+    assertThat(exports.createExport(new ExportRequest(1, -1, 0))).isEqualTo(export);
+    assertThat(heldIndexes).containsExactly(STATE.getPosition().index());
 
     exports.releaseExport(export.id());
     assertThat(heldIndexes).isEmpty();
     assertThat(FileTrees.listFiles(directory)).isEmpty();
-    assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null, true)))
+    assertThatThrownBy(() -> exports.readChunk(new ChunkRequest(export.id(), 0, 0, null)))
         .hasMessageContaining("has expired");
   }
 
   @Test
   void refusesExportBelowMinimumIndex() throws IOException {
-    assertThatThrownBy(() -> exports.createExport(new ExportRequest(1, 41)))
+    assertThatThrownBy(() -> exports.createExport(new ExportRequest(1, 41, 0)))
         .hasMessageContaining("below minimumIndex 41");
     assertThat(heldIndexes).isEmpty();
     assertThat(FileTrees.listFiles(directory)).isEmpty();
@@ -280,7 +270,7 @@ class CopyDownloadTest {
         new CopyDownload(
             disk,
             source,
-            source.createExport(new ExportRequest(1, 0)),
+            source.createExport(new ExportRequest(1, -1, 0)),
             target,
             copiedBytes -> {
               if (copiedBytes >= cancelAfterBytes) {
@@ -297,12 +287,16 @@ class CopyDownloadTest {
         directory.resolve("exports"),
         new CopyExports.Exporter() {
           @Override
-          public LogPosition exportState(Path root) throws IOException {
+          public void acquireBytes(long byteCount) {}
+
+          @Override
+          public CopyExports.ExportedState exportState(Path root, long maxHistoryBytes)
+              throws IOException {
             Files.createDirectory(root.resolve("objects"));
             for (Map.Entry<String, byte[]> file : files.entrySet()) {
               Files.write(root.resolve(file.getKey()), file.getValue());
             }
-            return POSITION;
+            return new CopyExports.ExportedState(STATE, store.openSnapshot(0, 0, 0));
           }
 
           @Override

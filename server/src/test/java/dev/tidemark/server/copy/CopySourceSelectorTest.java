@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.replication.Member;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class CopySourceSelectorTest {
   private static final List<Member> MEMBERS =
       IntStream.range(0, 3).mapToObj(id -> new Member(id, "a", "b", true)).toList();
 
   private final CopySourceSelector selector = new CopySourceSelector();
-  private long nowNanos;
   private CopyPeers peers = new CopyPeers(MEMBERS, false, false, _ -> true);
 
   @Test
@@ -73,25 +69,12 @@ class CopySourceSelectorTest {
     assertThat(acceptCopy(2, 10)).isTrue();
   }
 
-  @ParameterizedTest
-  @CsvSource({"40, 10", "3600, 60"})
-  void waitsForFormerPrimaryUntilTimeout(long transferSeconds, long expectedTimeoutSeconds) {
-    selector.recordInterruption(MEMBERS.get(0), TimeUnit.SECONDS.toNanos(transferSeconds), 0);
-    peers = new CopyPeers(MEMBERS.reversed(), false, false, _ -> true);
-    selector.recordUnavailableExport(MEMBERS.get(0), false);
-
-    nowNanos = TimeUnit.SECONDS.toNanos(expectedTimeoutSeconds) - 1;
-    assertThat(selectSourceId()).isEqualTo(0);
-    nowNanos++;
-    assertThat(selectSourceId()).isEqualTo(2);
-  }
-
   private boolean acceptCopy(int expectedSourceId, long damageTid) {
     assertThat(selectSourceId()).isEqualTo(expectedSourceId);
     return selector.acceptCopy(MEMBERS.get(expectedSourceId), damageTid, peers);
   }
 
   private int selectSourceId() {
-    return selector.selectSource(peers, nowNanos).id();
+    return selector.selectSource(peers).id();
   }
 }

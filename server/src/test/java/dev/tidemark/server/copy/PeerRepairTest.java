@@ -1,7 +1,6 @@
 package dev.tidemark.server.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Envelope;
@@ -190,16 +189,17 @@ class PeerRepairTest {
           }
           throw new ControlException(ErrorCode.DAMAGED_RECORD, "damaged");
         };
-    CopyRepair unverified =
-        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, false, _ -> true));
-    CopyRepair verified =
-        new CopyRepair(store, source, receiver, new CopyPeers(PEERS, true, true, _ -> true));
+    QuorumVersionFinder unverified =
+        new QuorumVersionFinder(source, receiver, new CopyPeers(PEERS, true, false, _ -> true));
+    QuorumVersionFinder verified =
+        new QuorumVersionFinder(source, receiver, new CopyPeers(PEERS, true, true, _ -> true));
+    RepairRequest request = new RepairRequest(OID, 1, 1);
 
     try {
-      assertThatThrownBy(() -> unverified.repairObject(OID))
+      assertThatThrownBy(() -> unverified.findVersion(request))
           .hasMessageContaining("waits for a silent voter");
       var _ = Thread.interrupted();
-      assertThatCode(() -> verified.repairObject(OID)).doesNotThrowAnyException();
+      assertThat(verified.findVersion(request)).isNull();
     } finally {
       var _ = Thread.interrupted();
     }

@@ -46,6 +46,8 @@ class MemberCommandsTest {
         0,
         List.of(),
         Map.of(),
-        List.of());
+        List.of(),
+        0,
+        null);
   }
 }

@@ -121,10 +121,7 @@ final class ChainMerger {
    * current bytes. So merging at most doubles the bytes that patches write.
    */
   private List<Segment> selectSegments() {
-    long remainingBytes = 2 * store.settings.minSegmentBytes();
-    for (Segment segment : store.segments.getSegments()) {
-      remainingBytes += segment.holdsPatches ? 0 : segment.liveBytes;
-    }
+    long remainingBytes = 2 * store.settings.minSegmentBytes() + store.segments.getLiveBytes();
     List<Segment> dueSegments = new ArrayList<>();
     for (Segment segment : store.segments.listPatchSegments().reversed()) {
       boolean expired =
@@ -161,14 +158,15 @@ final class ChainMerger {
       if (head == null || envelope == null) {
         return;
       }
-      byte[] compressed = Envelope.isIntact(envelope) ? Compression.compress(envelope) : envelope;
-      replaceChain(
-          address,
-          baseAddress,
-          head,
-          Compression.isCachedExpanded(compressed) ? compressed : envelope);
+      replaceChain(address, baseAddress, head, compressEnvelope(envelope));
       address = store.index.getAddress(oid);
     }
+  }
+
+  /** Returns the form in which to store the {@code envelope} that a chain has produced. */
+  static byte[] compressEnvelope(byte[] envelope) {
+    byte[] compressed = Envelope.isIntact(envelope) ? Compression.compress(envelope) : envelope;
+    return Compression.isCachedExpanded(compressed) ? compressed : envelope;
   }
 
   private void replaceChain(long address, long baseAddress, RecordHeader head, byte[] envelope) {

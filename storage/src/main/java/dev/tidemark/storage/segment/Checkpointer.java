@@ -93,7 +93,10 @@ final class Checkpointer {
       store.checkFailure();
       if (seal) {
         store.writers.forEach(SegmentWriter::sealSegment);
-      } else if (store.lastTid == manifest.lastTid() && store.index.getUnsavedUpdateCount() == 0) {
+      } else if (store.lastTid == manifest.lastTid()
+          && store.index.getUnsavedUpdateCount() == 0
+          && store.historyFloorTid == manifest.historyFloorTid()
+          && manifest.packedIds().keySet().containsAll(store.segments.getPackedIds().keySet())) {
         return null;
       }
       Map<Segment, Segment.State> segments = new LinkedHashMap<>();
@@ -126,11 +129,28 @@ final class Checkpointer {
             store.segments.getLastId(),
             List.copyOf(snapshot.segments().values()),
             new TreeMap<>(store.indexFiles.getSizesByFileId().tailMap(firstFileId)),
-            pages);
+            pages,
+            store.historyFloorTid,
+            store.segments.getPackedIds());
     StoreFiles.checkNoFileIsLost(store.directory);
     manifest.writeTo(store.disk, store.directory);
     store.indexFiles.deleteFilesBefore(firstFileId);
     snapshot.unreferencedSegments().forEach(segment -> segment.unreferenced = true);
+  }
+
+  /** Durably replaces {@code segment} with the synced {@code packed}, unless it is deleted. */
+  boolean replaceSegment(Segment segment, Segment packed) throws IOException {
+    store.checkpointLock.lock();
+    try {
+      if (!store.segments.replaceSegment(segment, packed)) {
+        return false;
+      }
+      writeCheckpoint(false);
+      store.segments.deleteSegment(segment);
+      return true;
+    } finally {
+      store.checkpointLock.unlock();
+    }
   }
 
   /**

@@ -33,6 +33,15 @@ final class Compactor {
    */
   private static final double HISTORY_GARBAGE_RATIO = 0.5;
 
+  /** With uniform writes, compaction then writes about six times as much as the commits. */
+  private static final double MIN_GARBAGE_RATIO = 0.08;
+
+  /**
+   * With the {@link HistoryPacker}, the garbage of one moment is the wasted space one retention
+   * period later. History may have taken most of the free space by then.
+   */
+  private static final int FREE_BYTES_PER_GARBAGE_BYTE = 8;
+
   private record LiveRecord(RecordHeader header, long address, MemorySegment bytes) {}
 
   private final StoreState store;
@@ -63,7 +72,7 @@ final class Compactor {
     return true;
   }
 
-  private @Nullable Segment selectSegment() {
+  private @Nullable Segment selectSegment() throws IOException {
     long liveBytes = 0;
     long garbageBytes = 0;
     Segment best = null;
@@ -88,9 +97,14 @@ final class Compactor {
     }
     double allowedBytes =
         store.settings.garbageRatio() * liveBytes
-            + HISTORY_GARBAGE_RATIO * Math.sqrt((double) store.getHistoryBytes() * liveBytes)
-            + 2 * store.settings.minSegmentBytes();
-    return garbageBytes > allowedBytes ? best : null;
+            + HISTORY_GARBAGE_RATIO * Math.sqrt((double) store.getHistoryBytes() * liveBytes);
+    long excessBytes = garbageBytes - 2 * store.settings.minSegmentBytes();
+    return excessBytes > allowedBytes
+            || (excessBytes > MIN_GARBAGE_RATIO * liveBytes
+                && excessBytes
+                    > store.disk.getUsableBytes(store.directory) / FREE_BYTES_PER_GARBAGE_BYTE)
+        ? best
+        : null;
   }
 
   private void relocateRecords(Segment segment) {

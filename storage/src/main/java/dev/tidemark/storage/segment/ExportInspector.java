@@ -34,7 +34,7 @@ public final class ExportInspector {
   public static StoreVerifier.Report inspectIndex(Path directory, Runnable cancellationCheck)
       throws IOException {
     Manifest manifest = Manifest.readFrom(Disk.SYSTEM, directory);
-    long intactTid = 0;
+    long intactTid = manifest.historyFloorTid();
     for (Segment.State segment : manifest.segments()) {
       if (Files.notExists(directory.resolve(Segment.formatName(segment.id())))) {
         if (segment.liveBytes() > 0) {
@@ -52,6 +52,6 @@ public final class ExportInspector {
         store.indexFiles.readPage(page, () -> scratchPage);
       }
     }
-    return new StoreVerifier.Report(intactTid, 0, new long[0]);
+    return new StoreVerifier.Report(intactTid, new long[0]);
   }
 }

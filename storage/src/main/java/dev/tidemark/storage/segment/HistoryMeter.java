@@ -50,6 +50,17 @@ final class HistoryMeter {
     }
   }
 
+  /** Returns the lowest known TID after which at most {@code maxBytes} were superseded. */
+  long findOldestTid(long maxBytes, long lastTid) {
+    return getHistoryBytes() <= maxBytes
+        ? 0
+        : samples.stream()
+            .filter(sample -> totalBytes - sample.totalBytes() <= maxBytes)
+            .mapToLong(Sample::tid)
+            .findFirst()
+            .orElse(lastTid);
+  }
+
   long getHistoryBytes() {
     return totalBytes - expiredBytes;
   }

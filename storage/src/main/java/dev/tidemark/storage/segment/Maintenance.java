@@ -52,6 +52,7 @@ final class Maintenance implements AutoCloseable {
   private final Checkpointer checkpointer;
   private final ChainMerger merger;
   private final Compactor compactor;
+  private final HistoryPacker packer;
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicBoolean manifestScrubPending = new AtomicBoolean();
   private volatile boolean stopping;
@@ -66,6 +67,7 @@ final class Maintenance implements AutoCloseable {
             : ParallelLoop.SERIAL;
     merger = new ChainMerger(store, reader, workers, () -> stopping);
     compactor = new Compactor(store, merger, () -> stopping);
+    packer = new HistoryPacker(store, checkpointer, () -> stopping);
     store.index.getPages().forEach(page -> store.indexFiles.requestScrub(page.number));
     if (store.environment.startsThreads) {
       startThreads();
@@ -81,7 +83,7 @@ final class Maintenance implements AutoCloseable {
     if (!patchSegments.isEmpty()) {
       startThread("store-patch-loader", () -> preloadPatches(patchSegments));
     }
-    startThread("store-compactor", () -> repeatStep(compactor::compactSegment));
+    startThread("store-compactor", () -> repeatStep(this::compactSegments));
     startThread("store-merger", () -> repeatStep(this::mergeChains));
     startThread(
         "store-cleaner",
@@ -192,8 +194,13 @@ final class Maintenance implements AutoCloseable {
   /** Runs one step of each thread, and returns whether any found work. */
   boolean runStep() throws IOException {
     boolean maintained = maintainFiles();
-    boolean compacted = compactor.compactSegment();
+    boolean compacted = compactSegments();
     return mergeChains() || maintained || compacted;
+  }
+
+  /** Packing goes first, since it frees the space that a compaction takes. */
+  private boolean compactSegments() throws IOException {
+    return packer.packSegment() || compactor.compactSegment();
   }
 
   private boolean mergeChains() throws IOException {

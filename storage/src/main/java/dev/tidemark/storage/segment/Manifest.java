@@ -22,6 +22,9 @@ import java.util.TreeMap;
  * A checkpoint: the complete state of a store after {@code lastTid}. Replacing this file is the
  * commit point, and opening discards whatever it does not name. Its format number covers all files
  * of the store.
+ *
+ * @param historyFloorTid a store copy has left out versions that end at or below this TID
+ * @param packedIds the {@link HistoryPacker packed} segments' IDs, by those that they replace
  */
 record Manifest(
     long lastTid,
@@ -29,11 +32,13 @@ record Manifest(
     int lastSegmentId,
     List<Segment.State> segments,
     Map<Long, Long> indexFileSizes,
-    List<IndexPage.State> pages) {
+    List<IndexPage.State> pages,
+    long historyFloorTid,
+    Map<Integer, Integer> packedIds) {
   static final String FILE_NAME = "manifest";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
-  /** It lacks patches and the index's kind bits, so its files are valid in format 2. */
+  /** It lacks patches and the index's kind bits. Like format 2, it ends after the pages. */
   private static final int OLDEST_FORMAT = 1;
 
   /** Marks the ID of a segment of patches. */
@@ -47,7 +52,7 @@ record Manifest(
     List<String> names = StoreFiles.listNames(disk, directory, "");
     Path file = directory.resolve(FILE_NAME);
     if (names.isEmpty()) {
-      new Manifest(0, 0, 0, List.of(), Map.of(), List.of()).writeTo(disk, directory);
+      new Manifest(0, 0, 0, List.of(), Map.of(), List.of(), 0, Map.of()).writeTo(disk, directory);
     } else if (!disk.fileExists(file) && !disk.fileExists(MirroredFiles.getMirror(file))) {
       throw new DamagedRecordException(
           "Directory %s has files but no %s; it is damaged or is not an object store"
@@ -75,7 +80,7 @@ record Manifest(
 
   /** Makes the directory entries of the named files durable, and then the manifest. */
   void writeTo(Disk disk, Path directory) throws IOException {
-    int entryCount = 1 + segments.size() + indexFileSizes.size() + pages.size();
+    int entryCount = 2 + segments.size() + packedIds.size() + indexFileSizes.size() + pages.size();
     ByteBuffer buffer = ByteBuffer.allocate(entryCount * MAX_ENTRY_BYTES);
     buffer.putLong(lastTid).putLong(historyBytes).putInt(lastSegmentId).putInt(segments.size());
     for (Segment.State segment : segments) {
@@ -90,6 +95,8 @@ record Manifest(
       buffer.putInt(page.number()).putInt(page.entryCount()).putLong(page.imageFileId());
       page.head().writeTo(buffer);
     }
+    buffer.putLong(historyFloorTid).putInt(packedIds.size());
+    packedIds.forEach((replacedId, packedId) -> buffer.putInt(replacedId).putInt(packedId));
     disk.syncDirectory(directory);
     MirroredFiles.writeFile(
         disk, directory.resolve(FILE_NAME), ChecksummedFiles.encodeFile(FORMAT, buffer.flip()));
@@ -125,11 +132,24 @@ record Manifest(
           new IndexPage.State(
               buffer.getInt(), buffer.getInt(), buffer.getLong(), Pointer.readPointer(buffer)));
     }
+    long historyFloorTid = buffer.hasRemaining() ? buffer.getLong() : 0;
+    Map<Integer, Integer> packedIds = new TreeMap<>();
+    for (int count = buffer.hasRemaining() ? buffer.getInt() : 0; count > 0; count--) {
+      packedIds.put(buffer.getInt(), buffer.getInt());
+    }
     if (!MirroredFiles.isIntact(disk, file)) {
       checkMirrorIsCurrent(
           disk, directory, indexFileSizes.isEmpty() ? 0 : indexFileSizes.lastKey());
     }
-    return new Manifest(lastTid, historyBytes, lastSegmentId, segments, indexFileSizes, pages);
+    return new Manifest(
+        lastTid,
+        historyBytes,
+        lastSegmentId,
+        segments,
+        indexFileSizes,
+        pages,
+        historyFloorTid,
+        packedIds);
   }
 
   /**

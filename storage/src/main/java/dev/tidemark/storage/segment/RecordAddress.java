@@ -58,6 +58,11 @@ final class RecordAddress {
     return (long) segmentId << 40 | offset << 10 | (32L * exponent + mantissa);
   }
 
+  /** Returns the address of the same record at another position. */
+  static long moveAddress(long address, int segmentId, long offset) {
+    return (long) segmentId << 40 | (offset & MAX_OFFSET) << 10 | (address & 1023);
+  }
+
   static int getSegmentId(long address) {
     return (int) (address >>> 40);
   }

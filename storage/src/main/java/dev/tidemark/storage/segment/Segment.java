@@ -43,6 +43,9 @@ final class Segment {
   /** Whether a compaction pass left damaged records behind, so that another would be useless. */
   volatile boolean damaged;
 
+  /** Whether a {@link HistoryPacker} has examined or written it. */
+  volatile boolean examinedForPacking;
+
   /** Changed under the store's checkpoint lock, and always at the end of a record. */
   private volatile long syncedBytes;
 

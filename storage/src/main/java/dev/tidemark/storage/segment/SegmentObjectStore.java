@@ -142,6 +142,12 @@ public final class SegmentObjectStore implements ObjectStore {
   private void applyVersions(
       long tid, Iterable<WholeVersion> writes, List<Patch> patches, boolean encodesDeltas) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
+    appendVersions(tid, writes, patches, encodesDeltas);
+  }
+
+  /** For a {@link StoreImporter}, {@code tid} need only exceed the TIDs of the written objects. */
+  void appendVersions(
+      long tid, Iterable<WholeVersion> writes, List<Patch> patches, boolean encodesDeltas) {
     store.writeLock.lock();
     try {
       store.checkFailure();
@@ -161,7 +167,8 @@ public final class SegmentObjectStore implements ObjectStore {
       supersededBytes +=
           patchAppender.appendPatches(tid, patches, patch -> tryAppendWhole(tid, patch));
       store.history.addBytes(tid, supersededBytes);
-      store.lastTid = tid;
+      long previousTid = store.lastTid;
+      store.lastTid = Math.max(previousTid, tid);
     } catch (RuntimeException | Error e) {
       // A checkpoint must not include a part of a commit.
       store.recordFailure(e);
@@ -343,8 +350,26 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized void setHorizon(long horizonTid) {
-    store.horizonTid = Math.max(store.horizonTid, horizonTid);
+  public void setHorizon(long horizonTid) {
+    store.raiseHorizon(horizonTid);
+  }
+
+  @Override
+  public long getHistoryFloorTid() {
+    return store.historyFloorTid;
+  }
+
+  /**
+   * Retains the snapshots from {@code horizonTid} to the applied {@code lastTid} for a store copy,
+   * or only the newest of them whose superseded versions take {@code maxHistoryBytes}.
+   */
+  public StoreSnapshot openSnapshot(long horizonTid, long lastTid, long maxHistoryBytes) {
+    return new StoreSnapshot(store, horizonTid, lastTid, maxHistoryBytes);
+  }
+
+  /** Starts to import a snapshot with {@code floorTid}, whose last commit is {@code lastTid}. */
+  public StoreImporter createImporter(long floorTid, long lastTid) {
+    return new StoreImporter(this, store, floorTid, lastTid);
   }
 
   @Override
@@ -409,6 +434,11 @@ public final class SegmentObjectStore implements ObjectStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public long estimateIndexMemoryBytes() {
+    return store.index.estimateMemoryBytes();
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class SegmentTable {
   private final Path directory;
   private final long minSegmentBytes;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> packedIds = new ConcurrentHashMap<>();
   private final SpareFiles spareFiles;
   private int lastId;
 
@@ -37,6 +39,8 @@ final class SegmentTable {
     for (Segment.State state : manifest.segments()) {
       segments.put(state.id(), new Segment(environment, directory, state, null, 0));
     }
+    packedIds.putAll(manifest.packedIds());
+    packedIds.values().forEach(id -> getSegmentById(id).examinedForPacking = true);
   }
 
   /** Opens every segment, so that its contents outlast a deletion by another process. */
@@ -53,6 +57,21 @@ final class SegmentTable {
   /** Returns null if the segment of {@code address} is deleted. */
   @Nullable Segment findSegment(long address) {
     return segments.get(RecordAddress.getSegmentId(address));
+  }
+
+  /**
+   * Returns the address to which a {@link HistoryPacker} has moved the record at {@code address},
+   * or else {@link RecordAddress#LOST}. Waits for the disk.
+   */
+  long findPackedAddress(long address) {
+    Integer packedId = packedIds.get(RecordAddress.getSegmentId(address));
+    Segment packed = packedId == null ? null : segments.get(packedId);
+    return packed == null ? RecordAddress.LOST : HistoryPacker.translateAddress(packed, address);
+  }
+
+  /** Returns {@link Manifest#packedIds}. */
+  Map<Integer, Integer> getPackedIds() {
+    return new TreeMap<>(packedIds);
   }
 
   Segment getSegment(long address) {
@@ -99,6 +118,13 @@ final class SegmentTable {
     return segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum();
   }
 
+  /** Returns the size of the current whole records, and of the bases of current patches. */
+  long getLiveBytes() {
+    return segments.values().stream()
+        .mapToLong(segment -> segment.holdsPatches ? 0 : segment.liveBytes)
+        .sum();
+  }
+
   long getTargetSegmentBytes() {
     return Math.clamp(getSizeBytes() / TARGET_SEGMENT_COUNT, minSegmentBytes, MAX_SEGMENT_BYTES);
   }
@@ -107,11 +133,38 @@ final class SegmentTable {
     return lastId;
   }
 
-  /** Adds a segment with the next free ID. IDs wrap around after 16 million segments. */
-  synchronized Segment createSegment(SegmentWriter writer, long streamPosition, long tid) {
+  /** IDs wrap around after 16 million segments. */
+  private void advanceLastId() {
     do {
       lastId = lastId % RecordAddress.MAX_SEGMENT_ID + 1;
-    } while (segments.containsKey(lastId));
+    } while (segments.containsKey(lastId) || packedIds.containsKey(lastId));
+  }
+
+  /** Returns a segment for {@link #replaceSegment}, whose file the caller writes. */
+  synchronized Segment createPackedSegment(Segment replaced, long sizeBytes) {
+    advanceLastId();
+    Segment.State state =
+        new Segment.State(lastId, false, replaced.createdTid, sizeBytes, 0, replaced.supersededTid);
+    Segment packed = new Segment(environment, directory, state, null, 0);
+    packed.examinedForPacking = true;
+    return packed;
+  }
+
+  /** Returns false if {@code replaced} is deleted. Requires the checkpoint lock. */
+  boolean replaceSegment(Segment replaced, Segment packed) {
+    if (!segments.containsKey(replaced.id)) {
+      return false;
+    }
+    var _ = packed.getFile();
+    segments.put(packed.id, packed);
+    packedIds.put(replaced.id, packed.id);
+    segments.remove(replaced.id);
+    return true;
+  }
+
+  /** Adds a segment with the next free ID. */
+  synchronized Segment createSegment(SegmentWriter writer, long streamPosition, long tid) {
+    advanceLastId();
     Segment segment =
         new Segment(
             environment,
@@ -125,6 +178,7 @@ final class SegmentTable {
 
   void deleteSegment(Segment segment) throws IOException {
     segments.remove(segment.id);
+    packedIds.values().remove(segment.id);
     segment.closeFile();
     spareFiles.addFile(segment.getPath());
   }

@@ -1,11 +1,14 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.storage.StoreStoppedException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,12 @@ final class StoreState implements AutoCloseable {
   volatile long lastTid;
   volatile long horizonTid;
 
+  /** See {@link Manifest#historyFloorTid}. */
+  volatile long historyFloorTid;
+
+  /** The TIDs above which the horizon must not rise. */
+  private final Map<Object, Long> horizonHolds = new ConcurrentHashMap<>();
+
   private final Arena arena = Arena.ofShared();
   private volatile @Nullable Throwable failure;
 
@@ -53,6 +62,7 @@ final class StoreState implements AutoCloseable {
     this.directory = directory;
     this.settings = settings;
     lastTid = manifest.lastTid();
+    historyFloorTid = manifest.historyFloorTid();
     history = new HistoryMeter(lastTid, manifest.historyBytes());
     segments = new SegmentTable(environment, directory, settings.minSegmentBytes(), manifest);
     indexFiles = new IndexFiles(environment, directory, manifest.indexFileSizes());
@@ -87,6 +97,32 @@ final class StoreState implements AutoCloseable {
       segments.getSegment(oldWholeAddress).liveBytes -=
           RecordAddress.getRoundedBytes(oldWholeAddress);
     }
+  }
+
+  /** Raises the horizon toward {@code tid}, as far as the holds allow. */
+  void raiseHorizon(long tid) {
+    writeLock.lock();
+    try {
+      horizonTid = Math.max(horizonTid, horizonHolds.values().stream().reduce(tid, Math::min));
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /**
+   * Keeps the horizon from rising above {@code tid}, until the returned action runs. Requires the
+   * write lock.
+   */
+  Runnable holdHorizon(long tid) {
+    Invariant.check(tid >= horizonTid, "a held TID is retained", tid, horizonTid);
+    Object hold = new Object();
+    horizonHolds.put(hold, tid);
+    return () -> horizonHolds.remove(hold);
+  }
+
+  /** Returns whether space is worth further writes: less than the store's size is free. */
+  boolean isSpaceScarce() throws IOException {
+    return disk.getUsableBytes(directory) < segments.getSizeBytes();
   }
 
   /** On a nearly full disk, maintenance waits for deletions instead of failing a write. */

@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Checks the files of a store that is not open, reading them in sequence and changing none. */
 public final class StoreVerifier {
@@ -21,11 +20,9 @@ public final class StoreVerifier {
    * The damage of a store whose manifest and index are intact.
    *
    * @param intactTid the lowest snapshot that needs no damaged or missing superseded record
-   * @param historyDamageTid the end of the newest unreadable superseded version that a snapshot
-   *     from the horizon on needs, or 0
    * @param damagedOids the objects whose current version is unreadable, in ascending order
    */
-  public record Report(long intactTid, long historyDamageTid, long[] damagedOids) {}
+  public record Report(long intactTid, long[] damagedOids) {}
 
   private StoreVerifier() {}
 
@@ -51,20 +48,13 @@ public final class StoreVerifier {
     return report.intactTid();
   }
 
-  /** Inspects the store with a horizon above all history. */
-  public static Report inspectStore(Path directory, Runnable cancellationCheck) throws IOException {
-    return inspectStore(directory, Long.MAX_VALUE, cancellationCheck);
-  }
-
   /**
    * Reads the index and every record.
    *
-   * @param horizonTid the oldest snapshot for {@link Report#historyDamageTid}
    * @param cancellationCheck runs before each segment, and may throw
    * @throws DamagedRecordException if the manifest or the index is damaged
    */
-  public static Report inspectStore(Path directory, long horizonTid, Runnable cancellationCheck)
-      throws IOException {
+  public static Report inspectStore(Path directory, Runnable cancellationCheck) throws IOException {
     Manifest manifest = Manifest.readFrom(Disk.SYSTEM, directory);
     try (StoreState store =
             new StoreState(StoreEnvironment.SYSTEM, directory, SegmentSettings.DEFAULT, manifest);
@@ -73,54 +63,33 @@ public final class StoreVerifier {
       for (IndexPage.State page : manifest.pages()) {
         store.indexFiles.readPage(page, () -> scratchPage);
       }
-      long intactTid = 0;
+      long intactTid = manifest.historyFloorTid();
       IntSet damagedSegmentIds = new IntOpenHashSet();
-      HistoryVerifier history = new HistoryVerifier(store, horizonTid, damagedSegmentIds);
       for (Segment segment : store.segments.getSegments()) {
         cancellationCheck.run();
         boolean missing = Files.notExists(segment.getPath());
         if (missing && segment.liveBytes == 0) {
           // A manifest also lists empty segments, which have no file, and reclaimed ones.
           intactTid = Math.max(intactTid, segment.supersededTid);
-          if (segment.supersededTid > horizonTid) {
-            damagedSegmentIds.add(segment.id);
-          }
-        } else if (missing || !scanSegment(segment, history::inspectHeader)) {
+        } else if (missing || !scanSegment(segment)) {
           damagedSegmentIds.add(segment.id);
           intactTid = store.lastTid;
         }
       }
-      if (!damagedSegmentIds.isEmpty() && horizonTid < store.lastTid) {
-        // Only now is it known which records have a predecessor in a damaged segment.
-        for (Segment segment : store.segments.getSegments()) {
-          cancellationCheck.run();
-          if (Files.exists(segment.getPath())) {
-            var _ = scanSegment(segment, history::inspectHeader);
-          }
-        }
-      }
-      long[] damagedOids = listDamagedOids(store, damagedSegmentIds, history::addCandidate);
-      return new Report(intactTid, history.findDamageTid(cancellationCheck), damagedOids);
+      return new Report(intactTid, listDamagedOids(store, damagedSegmentIds));
     }
   }
 
-  /**
-   * Loads every chain of patches, and every current record in {@code damagedSegmentIds}.
-   *
-   * @param suspectVisitor receives each object whose current record is in such a segment
-   */
-  private static long[] listDamagedOids(
-      StoreState store, IntSet damagedSegmentIds, LongConsumer suspectVisitor) {
+  /** Loads every chain of patches, and every current record in {@code damagedSegmentIds}. */
+  private static long[] listDamagedOids(StoreState store, IntSet damagedSegmentIds) {
     LongArrayList candidates = store.index.listChains(_ -> true);
     if (!damagedSegmentIds.isEmpty()) {
       store.index.visitOids(
           oid -> {
             long address = store.index.getAddress(oid);
-            if (damagedSegmentIds.contains(RecordAddress.getSegmentId(address))) {
-              suspectVisitor.accept(oid);
-              if (!RecordAddress.isPatch(address)) {
-                candidates.add(oid);
-              }
+            if (damagedSegmentIds.contains(RecordAddress.getSegmentId(address))
+                && !RecordAddress.isPatch(address)) {
+              candidates.add(oid);
             }
           });
     }
@@ -140,9 +109,8 @@ public final class StoreVerifier {
     }
   }
 
-  /** Visits the headers before the first damaged record, and returns whether there is none. */
-  private static boolean scanSegment(Segment segment, Consumer<RecordHeader> visitor)
-      throws IOException {
+  /** Returns whether every record is intact. */
+  private static boolean scanSegment(Segment segment) throws IOException {
     try (FileChannel channel = FileChannel.open(segment.getPath());
         Arena arena = Arena.ofConfined()) {
       MemorySegment file =
@@ -153,7 +121,6 @@ public final class StoreVerifier {
         if (header == null || (!header.isDelete() && header.readPayload(file, offset) == null)) {
           return false;
         }
-        visitor.accept(header);
         offset += header.getRecordBytes();
       }
       return true;

@@ -101,12 +101,15 @@ final class VersionReader {
 
   private @Nullable VersionPart readPart(Location location, int offset, int maxBytes) {
     RecordHeader header = Objects.requireNonNull(location.header());
-    Segment segment = store.segments.findSegment(location.address());
+    long address =
+        store.segments.findSegment(location.address()) == null
+            ? store.segments.findPackedAddress(location.address())
+            : location.address();
+    Segment segment = store.segments.findSegment(address);
     if (segment == null || offset > header.length() || RecordAddress.isPatch(location.address())) {
       return null;
     }
-    long fileOffset =
-        RecordAddress.getOffset(location.address()) + header.getHeaderBytes() + offset;
+    long fileOffset = RecordAddress.getOffset(address) + header.getHeaderBytes() + offset;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment bytes = arena.allocate(Math.min(maxBytes, header.length() - offset));
       if (bytes.byteSize() > 0 && segment.readBytes(bytes, fileOffset, true) < bytes.byteSize()) {
@@ -149,6 +152,12 @@ final class VersionReader {
   private Version reportUnreadable(long oid, long snapshotTid, long address) {
     if (snapshotTid < store.horizonTid) {
       return new Version(oid, snapshotTid, snapshotTid + 1, null);
+    }
+    if (snapshotTid < store.historyFloorTid && snapshotTid < Math.abs(store.index.getTid(oid))) {
+      throw new DamagedRecordException(
+          ("Object %s at TID %s is not on this server, whose store copy has the history after TID"
+                  + " %s; 'tidemark history trim' drops what no server has")
+              .formatted(oid, snapshotTid, store.historyFloorTid));
     }
     throw new DamagedRecordException(
         "Object %s at TID %s is damaged or missing; its current record is in %s at offset %s"
@@ -288,6 +297,14 @@ final class VersionReader {
 
   /** Returns as much of the record, or of only its header, as is available. */
   private MemorySegment readRecord(long address, boolean whole, boolean blocking, Arena arena) {
+    MemorySegment bytes = readFromSegment(address, whole, blocking, arena);
+    return bytes.byteSize() == 0 && blocking && store.segments.findSegment(address) == null
+        ? readFromSegment(store.segments.findPackedAddress(address), whole, true, arena)
+        : bytes;
+  }
+
+  private MemorySegment readFromSegment(
+      long address, boolean whole, boolean blocking, Arena arena) {
     Segment segment = store.segments.findSegment(address);
     long size = whole ? RecordAddress.getRoundedBytes(address) : RecordHeader.MAX_BYTES;
     if (segment == null || (!blocking && size > ObjectStore.MAX_RESIDENT_BYTES)) {

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
@@ -16,50 +15,28 @@ import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.ChecksummedFiles;
 import dev.tidemark.storage.CommitScanner;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.storage.MemoryObjectStore;
-import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.TestFiles;
-import dev.tidemark.tree.KeyOperations;
-import dev.tidemark.tree.KeyOperations.Kind;
-import dev.tidemark.tree.KeyOperations.Operation;
-import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeLimits;
-import dev.tidemark.tree.TreeEntry;
-import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares a store that keeps patches with a model that applies each one at once. */
-final class PatchChainTest {
-  private static final long ROOT_OID = 1000;
-  private static final int LEAF_COUNT = 40;
+final class PatchChainTest extends RandomCommitsFixture {
   private static final Duration NEVER = Duration.ofHours(1);
 
-  private final MemoryObjectStore model = new MemoryObjectStore();
-  private final Random random = new Random(1);
   @TempDir private Path directory;
-  private SegmentObjectStore store;
-
-  @AfterEach
-  void closeStore() {
-    store.close();
-  }
 
   @ParameterizedTest
   @CsvSource({"1, 3600000", "2, 3600000", "3, 5"})
@@ -295,14 +272,14 @@ final class PatchChainTest {
     store.close();
     Path manifest = directory.resolve(Manifest.FILE_NAME);
     ChecksummedFiles.writeFile(
-        Disk.SYSTEM, manifest, 1, ChecksummedFiles.readFile(Disk.SYSTEM, manifest, 2));
+        Disk.SYSTEM, manifest, 1, ChecksummedFiles.readFile(Disk.SYSTEM, manifest, 3));
 
     openStore(1 << 20, NEVER);
     applyRandomCommits(50);
     syncStores();
     assertVersionsMatch(0);
     assertThatThrownBy(() -> ChecksummedFiles.readFile(Disk.SYSTEM, manifest, 1))
-        .hasMessageContaining("has format 2");
+        .hasMessageContaining("has format 3");
   }
 
   @Test
@@ -377,99 +354,5 @@ final class PatchChainTest {
         .filter(names::contains)
         .map(directory::resolve)
         .toList();
-  }
-
-  /** Low OIDs are written far more often, so some chains fill and others stay open for long. */
-  private void applyRandomCommits(int commitCount) {
-    for (int count = 0; count < commitCount; count++) {
-      List<WholeVersion> writes = new ArrayList<>();
-      List<Patch> patches = new ArrayList<>();
-      for (int oid = 0; oid < LEAF_COUNT; oid++) {
-        if (random.nextInt(1 + oid * oid / 4) > 0) {
-          continue;
-        }
-        int choice = random.nextInt(200);
-        if (oid % 4 == 3 && choice != 2) {
-          writes.add(createPlainWrite(oid, choice < 20));
-        } else if (model.getCurrentTid(oid) <= 0 || choice < 2) {
-          writes.add(createLeaf(oid));
-        } else if (choice == 2) {
-          writes.add(new Delete(oid));
-        } else {
-          patches.add(createPatch(oid));
-        }
-      }
-      applyCommit(writes, patches);
-    }
-  }
-
-  private void applyCommit(List<WholeVersion> writes, List<Patch> patches) {
-    long tid = model.getLastTid() + 1;
-    model.apply(ChangeSet.fromVersions(tid, writes, patches));
-    store.apply(ChangeSet.fromVersions(tid, writes, patches));
-  }
-
-  private WholeVersion createLeaf(long oid) {
-    TreeNode leaf = TreeNode.EMPTY.applyOperations(createOperation(), 0, 1);
-    return new Put(oid, NodeEnvelopes.encodeNode(oid, leaf, ROOT_OID, false));
-  }
-
-  /**
-   * Rewrites an object, or replaces a part of it with one of another length. Half is compressible.
-   */
-  private WholeVersion createPlainWrite(long oid, boolean rewrite) {
-    byte[] previous = rewrite ? null : expand(model.load(oid, model.getLastTid()));
-    byte[] kept = previous == null ? new byte[0] : Envelope.getData(previous);
-    byte[] inserted = new byte[previous == null ? random.nextInt(4000, 9000) : random.nextInt(600)];
-    for (int index = 0; index < inserted.length; index++) {
-      inserted[index] = index % 64 < 32 ? (byte) random.nextInt() : 0;
-    }
-    int start = random.nextInt(kept.length + 1);
-    int end = Math.min(kept.length, start + random.nextInt(600));
-    ByteBuffer data = ByteBuffer.allocate(kept.length - (end - start) + inserted.length);
-    data.put(kept, 0, start).put(inserted).put(kept, end, kept.length - end);
-    return new Put(oid, Compression.compress(Envelope.encode(data.array(), new long[0])));
-  }
-
-  private static byte[] expand(Version version) {
-    return version.envelope() == null ? null : Compression.expand(version.envelope());
-  }
-
-  private Patch createPatch(long oid) {
-    byte[] data = createOperation().data();
-    return new Patch(oid, model.getCurrentTid(oid), data, 0, data.length);
-  }
-
-  private KeyOperations createOperation() {
-    byte[] key = {(byte) random.nextInt(12)};
-    byte[] value = new byte[random.nextInt(12)];
-    random.nextBytes(value);
-    Operation operation =
-        switch (random.nextInt(5)) {
-          case 0 -> new Operation(Kind.REMOVE, TreeEntry.ofKey(key));
-          case 1 -> new Operation(Kind.WRAPPING_ADD, TreeEntry.ofCounter(key, random.nextLong()));
-          case 2 -> Operation.createAddition(key, random.nextLong());
-          default ->
-              new Operation(Kind.PUT, new TreeEntry(key, value, new long[] {random.nextInt(999)}));
-        };
-    return KeyOperations.of(List.of(operation));
-  }
-
-  private void assertVersionsMatch(long firstTid) {
-    for (long oid = 0; oid < LEAF_COUNT; oid++) {
-      for (long tid :
-          List.of(
-              firstTid, random.nextLong(firstTid, model.getLastTid() + 1), model.getLastTid())) {
-        assertVersionMatches(store, oid, tid);
-      }
-    }
-  }
-
-  private void assertVersionMatches(ObjectStore actualStore, long oid, long tid) {
-    Version expected = model.load(oid, tid);
-    Version actual = actualStore.load(oid, tid);
-    assertThat(expand(actual)).as("object %s at %s", oid, tid).isEqualTo(expand(expected));
-    assertThat(actual.startTid()).isEqualTo(expected.startTid());
-    assertThat(actual.endTid()).isEqualTo(expected.endTid());
   }
 }

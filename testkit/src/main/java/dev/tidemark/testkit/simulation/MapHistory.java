@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -94,16 +93,6 @@ final class MapHistory {
     if (nodes.stream().anyMatch(node -> node.envelope() == null)) {
       simulator.count(Coverage.DELETED_NODE);
     }
-  }
-
-  /** Returns a node's version at {@code tid}, as a peer with every commit would. */
-  Version findNode(long oid, long tid) {
-    NavigableMap<Long, Version> versions = versionsByOid.getOrDefault(oid, new TreeMap<>());
-    Map.Entry<Long, Version> found = versions.floorEntry(tid);
-    long endTid = Objects.requireNonNullElse(versions.higherKey(tid), Version.OPEN);
-    return found == null
-        ? new Version(oid, 0, endTid, null)
-        : new Version(oid, found.getKey(), endTid, found.getValue().envelope());
   }
 
   private static String describeNode(Version node) {

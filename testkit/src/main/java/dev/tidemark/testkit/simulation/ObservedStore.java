@@ -49,6 +49,7 @@ final class ObservedStore extends ForwardingObjectStore {
         .patches()
         .forEach(patch -> writes.add(new Put(patch.oid(), patch.createEnvelope(store))));
     writes.sort(Comparator.comparingLong(WholeVersion::oid));
+    history.recordStoredVersions(tid, writes);
     if (changes.record().getLabel().equals(GarbageOptions.LABEL)) {
       history.recordCollectorCommit(tid, writes);
       store.apply(changes);

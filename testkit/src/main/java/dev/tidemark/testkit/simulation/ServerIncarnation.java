@@ -1,6 +1,8 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.stream.WindowPool;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogListener;
@@ -14,6 +16,7 @@ import dev.tidemark.replication.microraft.ReplicationEnvironment;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.context.ServerEnvironment;
+import dev.tidemark.server.copy.RepairRequest;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.NodeWorkers;
@@ -22,6 +25,7 @@ import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.testing.MemoryDisk;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * copy consists of the real export, but its transfer is a model.
  */
 final class ServerIncarnation implements LogListener {
+  private static final long MAX_COPY_NANOS = SeededRandom.toNanos(3000);
   private static final long COPY_HOLD_NANOS = SeededRandom.toNanos(3000);
 
   final SimulatedProcess process;
@@ -228,8 +233,7 @@ final class ServerIncarnation implements LogListener {
       SimulatedServer source, long minimumIndex, CompletableFuture<LogPosition> result) {
     ServerIncarnation exporter = source.findIncarnation().orElse(null);
     if (exporter == null
-        || !exporter.process.isRunning()
-        || !cluster.network.isReachable(process.name, source.name)
+        || !canReach(exporter)
         || source.getDisk().getState().readCheckpoint().getPosition().index() < minimumIndex) {
       if (exporter != null) {
         exporter.copyThread.execute(() -> exporter.runWithDisk(exporter.core::takeCheckpoint));
@@ -238,38 +242,72 @@ final class ServerIncarnation implements LogListener {
           new IOException(source.name + " has no export at index " + minimumIndex));
       return;
     }
-    StoredState copy;
+    SimulatedCopy copy;
     try {
-      copy = source.getDisk().getState().createExport();
+      copy = new SimulatedCopy(simulator, source.getDisk().getState());
     } catch (UncheckedIOException failure) {
       exporter.onFailure(failure);
       result.completeExceptionally(failure);
       return;
     }
-    long index = copy.readCheckpoint().getPosition().index();
-    long copyNanos = simulator.random.nextDurationNanos(2, simulator.random.choose(100, 3000));
+    long index = copy.getCheckpoint().getPosition().index();
     simulator.trace(
         () -> "%s copies the store of %s at index %s".formatted(process.name, source.name, index));
-    simulator.schedule(copyNanos + COPY_HOLD_NANOS, exporter.log.retainFrom(index));
-    copyThread.schedule(
-        copyNanos,
-        () -> {
-          var _ =
-              core.close()
-                  .thenRunAsync(() -> result.complete(installCopy(copy)), copyThread)
-                  .exceptionally(
-                      failure -> {
-                        onFailure(failure);
-                        return null;
-                      });
-        });
+    // A real server stops if this is false, which no tolerated fault may cause.
+    Invariant.check(
+        copy.getCheckpoint().continuesState(core.getState()), "the copy continues the state");
+    Runnable releaseLog = exporter.log.retainFrom(index);
+    simulator.schedule(MAX_COPY_NANOS + COPY_HOLD_NANOS, releaseLog);
+    simulator.schedule(MAX_COPY_NANOS + COPY_HOLD_NANOS, copy::releaseExport);
+    continueCopy(
+        copy,
+        exporter,
+        result,
+        () -> copy.startDownload(disk.getState(), core.getState(), this::findPeerVersion));
+  }
+
+  private boolean canReach(ServerIncarnation exporter) {
+    return exporter.process.isRunning()
+        && cluster.network.isReachable(process.name, exporter.process.name);
+  }
+
+  /** Runs {@code step}, which returns whether more follow. Each needs the source. */
+  private void continueCopy(
+      SimulatedCopy copy,
+      ServerIncarnation exporter,
+      CompletableFuture<LogPosition> result,
+      SimulatedCopy.Step step) {
+    try {
+      if (!canReach(exporter) || !copy.isExportedBy(exporter.disk.getState())) {
+        throw new ControlException(ErrorCode.UNAVAILABLE, "The source is gone");
+      }
+      if (step.runStep()) {
+        copyThread.schedule(
+            copy.getStepNanos(), () -> continueCopy(copy, exporter, result, copy::copyRanges));
+        return;
+      }
+    } catch (ControlException failure) {
+      copy.close();
+      result.completeExceptionally(failure);
+      return;
+    } catch (IOException | UncheckedIOException failure) {
+      onFailure(failure);
+      return;
+    }
+    copy.close();
+    var _ =
+        core.close()
+            .thenRunAsync(
+                () -> result.complete(installCopy(copy.installCopy(disk.getState()))), copyThread)
+            .exceptionally(
+                failure -> {
+                  onFailure(failure);
+                  return null;
+                });
   }
 
   private LogPosition installCopy(StoredState copy) {
     simulator.count(Coverage.STORE_COPY);
-    // A real server stops if this is false, which no tolerated fault may cause.
-    Invariant.check(
-        copy.readCheckpoint().continuesState(core.getState()), "the copy continues the state");
     disk.setState(copy);
     core = createCore();
     core.start();
@@ -308,9 +346,13 @@ final class ServerIncarnation implements LogListener {
   private ObjectStore addPeerRepair(ObjectStore store) {
     return new RepairingStore(
         store,
-        (_, request, _) -> cluster.getHistory().maps.findNode(request.oid(), request.lastTid()),
+        (_, request, _) -> findPeerVersion(request),
         () -> log.getMembers().stream().limit(1).toList(),
         () -> simulator.count(Coverage.REPAIRED_FROM_PEER));
+  }
+
+  private Version findPeerVersion(RepairRequest request) {
+    return cluster.getHistory().findStoredVersion(request.oid(), request.lastTid());
   }
 
   private ServerEnvironment createEnvironment() {

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.server.directory.CopyDirectories;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.CheckpointCodec;
 import dev.tidemark.server.state.ReplicatedState;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredState {
   private static final Path STATE_PATH = Path.of("/state");
+  private static final Path COPY_PATH = Path.of("/copy");
   private static final Path EXPORT_PATH = Path.of("/export");
 
   /** The finest summaries span 65 ms. */
@@ -58,6 +62,7 @@ final class StoredState {
     return runUnchecked(
         () -> {
           first.disk.createDirectories(STATE_PATH);
+          first.disk.deleteTree(COPY_PATH);
           first.disk.deleteTree(directory.getChangesDirectory());
           FileChangeLog.open(
                   first.disk, directory.getChangesDirectory(), state.getLastTid(), CHANGE_LOG_SIZES)
@@ -69,23 +74,30 @@ final class StoredState {
 
   SegmentObjectStore getStore() {
     if (store == null) {
-      SeededRandom random = simulator.random;
-      SegmentSettings settings =
-          new SegmentSettings(
-              0.4,
-              random.choose(2048, 65_536),
-              4096,
-              random.choose(256, 2048),
-              Duration.ofMillis(random.choose(0, 1000)),
-              Duration.ofMillis(random.choose(500, 600_000)));
-      store =
-          SegmentObjectStore.open(
-              StoreEnvironment.createDeterministic(disk, simulator::getNanos),
-              directory.getObjectsDirectory(),
-              settings);
-      simulator.closeAtEnd(store::close);
+      store = openStore(directory.getObjectsDirectory());
     }
     return store;
+  }
+
+  SegmentObjectStore openStore(Path path) {
+    SeededRandom random = simulator.random;
+    SegmentSettings settings =
+        new SegmentSettings(
+            0.4,
+            random.choose(2048, 65_536),
+            4096,
+            random.choose(256, 2048),
+            Duration.ofMillis(random.choose(0, 1000)),
+            Duration.ofMillis(random.choose(500, 600_000)));
+    SegmentObjectStore opened =
+        SegmentObjectStore.open(
+            StoreEnvironment.createDeterministic(disk, simulator::getNanos), path, settings);
+    simulator.closeAtEnd(opened::close);
+    return opened;
+  }
+
+  CopyDirectories getCopyDirectories() {
+    return new CopyDirectories(disk, COPY_PATH, STATE_PATH);
   }
 
   ChangeLog getChangeLog() {
@@ -168,20 +180,36 @@ final class StoredState {
     return new StoredState(simulator, copy);
   }
 
-  /** Returns the files that a store copy transfers. Throws if this disk fails. */
-  StoredState createExport() {
-    StateDirectory export = new StateDirectory(disk, EXPORT_PATH);
+  /** Returns the files of the change log by their names. Throws if this disk fails. */
+  Map<Path, byte[]> exportChangeLog() {
     return runUnchecked(
         () -> {
           disk.deleteTree(EXPORT_PATH);
-          getStore().exportTo(export.getObjectsDirectory());
-          getChangeLog().exportTo(export.getChangesDirectory());
-          export.writeCheckpoint(readCheckpoint());
-          StoredState copy = createCopy();
+          getChangeLog().exportTo(EXPORT_PATH);
+          Map<Path, byte[]> files = new TreeMap<>();
+          for (Path file : disk.listFiles(EXPORT_PATH)) {
+            files.put(EXPORT_PATH.relativize(file), disk.readFile(file));
+          }
           disk.deleteTree(EXPORT_PATH);
-          copy.disk.deleteTree(STATE_PATH);
-          copy.disk.renameDurably(EXPORT_PATH, STATE_PATH);
-          return copy;
+          return files;
+        });
+  }
+
+  /** Returns the state that results from installing the incoming store, which is complete. */
+  StoredState installCopy(ReplicatedState checkpoint, Map<Path, byte[]> changeFiles) {
+    StoredState installed = createCopy();
+    CopyDirectories directories = installed.getCopyDirectories();
+    Path changes = directories.getIncoming().getChangesDirectory();
+    return runUnchecked(
+        () -> {
+          installed.disk.createDirectories(changes);
+          for (Map.Entry<Path, byte[]> file : changeFiles.entrySet()) {
+            installed.disk.replaceFile(changes.resolve(file.getKey()), file.getValue());
+          }
+          directories.getIncoming().writeCheckpoint(checkpoint);
+          directories.markComplete();
+          directories.finishInstallation();
+          return installed;
         });
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class TrueHistory {
   private final List<Attempt> attempts;
   private final NavigableMap<Long, Commit> commits = new TreeMap<>();
   private final Map<Long, NavigableMap<Long, Attempt>> writersByOid = new TreeMap<>();
+  private final Map<Long, NavigableMap<Long, WholeVersion>> storedVersionsByOid = new HashMap<>();
   private final Map<Integer, Long> tidsByAttemptId = new HashMap<>();
 
   /** Snapshots of the previous history up to this TID are also snapshots of this one. */
@@ -61,7 +63,30 @@ final class TrueHistory {
     TrueHistory fork = new TrueHistory(simulator, attempts, lastKeptTid);
     commits.headMap(lastKeptTid, true).forEach(fork::addCommit);
     fork.maps.handoverTids.addAll(maps.handoverTids.headSet(lastKeptTid, true));
+    storedVersionsByOid.forEach(
+        (oid, versions) ->
+            fork.storedVersionsByOid.put(oid, new TreeMap<>(versions.headMap(lastKeptTid, true))));
     return fork;
+  }
+
+  /** Records what a server has stored, for {@link #findStoredVersion}. */
+  void recordStoredVersions(long tid, List<WholeVersion> writes) {
+    for (WholeVersion write : writes) {
+      storedVersionsByOid
+          .computeIfAbsent(write.oid(), _ -> new TreeMap<>())
+          .putIfAbsent(tid, write);
+    }
+  }
+
+  /** Answers like a peer that has every version. */
+  Version findStoredVersion(long oid, long tid) {
+    NavigableMap<Long, WholeVersion> versions =
+        storedVersionsByOid.getOrDefault(oid, new TreeMap<>());
+    Map.Entry<Long, WholeVersion> found = versions.floorEntry(tid);
+    long endTid = Objects.requireNonNullElse(versions.higherKey(tid), Version.OPEN);
+    return found == null
+        ? new Version(oid, 0, endTid, null)
+        : new Version(oid, found.getKey(), endTid, found.getValue().envelope());
   }
 
   /** Returns whether snapshot {@code tid} of {@code origin} is also a snapshot of this history. */

@@ -94,7 +94,7 @@ public final class GarbageCollector {
     } else if (own == null && active != null && !active.isPaused()) {
       return new GarbageStatus(active.getReport().withPhase(Phase.WAITING), 0);
     } else if (own == null) {
-      Refused refusal = findStartRefusal();
+      Refused refusal = findStartRefusal(request);
       if (refusal != null) {
         return refusal;
       }
@@ -118,15 +118,18 @@ public final class GarbageCollector {
         : new GarbageStatus(report, own.hasEnded() ? context.getState().getLastTid() : 0);
   }
 
-  private CollectionRun startRun(CollectGarbage request) {
+  private long selectSnapshotTid(CollectGarbage request) {
     ReplicatedState state = context.getState();
     // No snapshot before the end of an import is readable.
     long oldestTid =
         Math.max(
             Math.max(state.getHorizonTid(), proposedHorizonTid),
             -store.getCurrentTid(ImportMarker.OID));
-    long snapshotTid =
-        Math.min(Math.max(request.options().snapshotTid(), oldestTid), state.getLastTid());
+    return Math.min(Math.max(request.options().snapshotTid(), oldestTid), state.getLastTid());
+  }
+
+  private CollectionRun startRun(CollectGarbage request) {
+    long snapshotTid = selectSnapshotTid(request);
     CollectionRun started = new CollectionRun(context, request.runId(), snapshotTid);
     run = started;
     runOptions = request.options();
@@ -134,7 +137,7 @@ public final class GarbageCollector {
     return started;
   }
 
-  private @Nullable Refused findStartRefusal() {
+  private @Nullable Refused findStartRefusal(CollectGarbage request) {
     String reason = null;
     if (!hasReservedOids()) {
       reason = "The database has issued OID %s, which is reserved".formatted(FIRST_RETIRED_SET_OID);
@@ -142,6 +145,11 @@ public final class GarbageCollector {
       reason = "An import into this database is unfinished";
     } else if (store.getCurrentTid(0) <= 0) {
       reason = "The root, object 0, does not exist, so every object would be garbage";
+    } else if (selectSnapshotTid(request) < store.getHistoryFloorTid()) {
+      reason =
+          ("A store copy has left the primary without the history before TID %s. Transfer the"
+                  + " primary role to another server, or collect at a later snapshot")
+              .formatted(store.getHistoryFloorTid());
     }
     return reason == null
         ? null

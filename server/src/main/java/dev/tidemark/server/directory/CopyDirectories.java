@@ -1,4 +1,4 @@
-package dev.tidemark.server.copy;
+package dev.tidemark.server.directory;
 
 import dev.tidemark.base.io.Disk;
 import java.io.IOException;
@@ -15,18 +15,25 @@ import java.nio.file.Path;
  * @param root holds the intermediate directories, on the filesystem of {@code state}
  */
 public record CopyDirectories(Disk disk, Path root, Path state) {
+  private static final String PROGRESS_FILE = "progress";
+
   /** Returns the directory of the exports that other members copy. */
   public Path getExports() {
     return root.resolve("exports");
   }
 
-  Path getIncoming() {
-    return root.resolve("incoming");
+  public StateDirectory getIncoming() {
+    return new StateDirectory(disk, root.resolve("incoming"));
+  }
+
+  /** Returns the file without which the incoming files count for nothing. */
+  public Path getProgressFile() {
+    return getIncoming().path().resolve(PROGRESS_FILE);
   }
 
   /** Decides that the incoming copy, whose files are all durable, replaces the state. */
-  void markComplete() throws IOException {
-    disk.renameDurably(getIncoming(), root.resolve("complete"));
+  public void markComplete() throws IOException {
+    disk.renameDurably(getIncoming().path(), root.resolve("complete"));
   }
 
   /** Moves a complete copy, if there is one, into place. The state must not be open. */
@@ -34,6 +41,7 @@ public record CopyDirectories(Disk disk, Path root, Path state) {
     Path complete = root.resolve("complete");
     Path replaced = root.resolve("replaced");
     if (disk.fileExists(complete)) {
+      disk.deleteFile(complete.resolve(PROGRESS_FILE));
       if (disk.fileExists(state)) {
         disk.deleteTree(replaced);
         disk.renameDurably(state, replaced);
@@ -45,6 +53,10 @@ public record CopyDirectories(Disk disk, Path root, Path state) {
 
   /** Frees the space of a partial copy that turned out not to be needed. */
   public void deleteIncoming() throws IOException {
-    disk.deleteTree(getIncoming());
+    if (disk.fileExists(getProgressFile())) {
+      disk.deleteFile(getProgressFile());
+      disk.syncDirectory(getIncoming().path());
+    }
+    disk.deleteTree(getIncoming().path());
   }
 }

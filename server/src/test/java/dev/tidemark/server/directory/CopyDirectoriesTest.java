@@ -1,4 +1,4 @@
-package dev.tidemark.server.copy;
+package dev.tidemark.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,7 +23,7 @@ class CopyDirectoriesTest {
       MemoryDisk disk = new MemoryDisk(seed);
       CopyDirectories directories = new CopyDirectories(disk, Path.of("/data/copy"), STATE);
       writeState(disk, STATE, OLD);
-      writeState(disk, directories.getIncoming(), NEW);
+      writeState(disk, directories.getIncoming().path(), NEW);
 
       disk.haltAfter(seed % 20);
       boolean markedComplete = catchThrowable(directories::markComplete) == null;
