@@ -19,7 +19,8 @@ Each of these ended with exit code 0 or a served database:
 Checking only sizes is cheap, but misses a changed bit, and exit code 0 is the only thing that a nightly
 job reports. So each run reads the whole backup, four files at a time. Its cost therefore grows with the
 backup, which is one more reason to start a new directory from time to time. `--follow` cannot do that
-every second: it reads everything at its start and compares sizes afterwards.
+every second: it reads everything at its start and compares sizes afterwards. At 1.5 TB no run can afford it, so
+[runs now read a sample](backup-storage.md#later-runs), and `--verify` reads everything.
 
 Repairing a backup from the servers was rejected. It works only while they still hold the increment's
 history, and a disk that lost one file is no place for the next ones.

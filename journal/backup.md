@@ -7,6 +7,8 @@
 | A logical scan at one snapshot | Every object would get a new TID on restore, which breaks ZODB's modification times, and a long scan pins history for hours |
 | The store copy that a new member uses | Chosen. It is already resumable, throttled and checksummed, keeps TIDs, and carries an hour of history, so a restore can reach back before the first backup |
 
+The base is still such a copy of files, but [now streams](backup-storage.md) through commands of its own.
+
 Increments were at first read through the ordinary client (`changesSince`, then a load at each commit). When the
 versions are gone, the same loop loads at the last TID and keeps the versions that each commit still
 owns. That [could not keep up](#keeping-up), so the loop now runs on the server.

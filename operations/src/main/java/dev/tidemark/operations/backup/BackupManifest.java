@@ -162,9 +162,9 @@ public record BackupManifest(
     return chain.stream().filter(increment -> increment.lastTid() > afterTid).toList();
   }
 
-  /** Returns every file that a restore may need, or that an unfinished base may keep. */
+  /** Returns every file that a restore may need. */
   List<ArchiveFile> listFiles(Repository repository) {
-    List<ArchiveFile> files = listBaseFiles(repository, pendingFiles);
+    List<ArchiveFile> files = new ArrayList<>();
     bases.forEach(base -> files.addAll(listBaseFiles(repository, base.files())));
     files.addAll(increments.pages());
     readIncrements(repository, Long.MIN_VALUE).forEach(increment -> files.add(increment.file()));

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupWriter implements AutoCloseable {
   static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
+  /** Each attempt makes a server take a checkpoint and end its segments. */
+  private static final Duration BASE_RETRY_INTERVAL = Duration.ofSeconds(30);
+
   /**
    * When bases are added and deleted.
    *
@@ -40,6 +43,7 @@ final class BackupWriter implements AutoCloseable {
   private final IncrementWriter increments;
   private final BackupChecker checker;
   private final SuccessReporter reporter;
+  private long nextBaseNanos = System.nanoTime();
 
   BackupWriter(Cluster cluster, List<String> addresses, ManifestWriter writer, Schedule schedule) {
     this.cluster = cluster;
@@ -90,6 +94,7 @@ final class BackupWriter implements AutoCloseable {
     List<Base> bases = writer.getManifest().bases();
     return bases.isEmpty()
         || (schedule.baseInterval() != null
+            && System.nanoTime() - nextBaseNanos >= 0
             && Duration.between(Tids.toInstant(bases.getLast().timeMicros()), Instant.now())
                     .compareTo(schedule.baseInterval())
                 >= 0);
@@ -99,6 +104,7 @@ final class BackupWriter implements AutoCloseable {
     // A chain that cannot continue must not cost a whole copy first.
     addIncrements();
     writer.deleteUnlistedFiles();
+    nextBaseNanos = System.nanoTime() + BASE_RETRY_INTERVAL.toNanos();
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("tidemark-backup-base").daemon().factory());
@@ -109,6 +115,8 @@ final class BackupWriter implements AutoCloseable {
         runIfAvailable(this::addIncrements);
       }
       var _ = Workers.awaitResult(copy);
+      nextBaseNanos = System.nanoTime();
+      checker.checkFiles(0);
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     } finally {

@@ -14,6 +14,7 @@ import dev.tidemark.server.backup.BackupProtocol;
 import dev.tidemark.server.backup.BackupProtocol.Export;
 import dev.tidemark.server.backup.BackupProtocol.ExportedFile;
 import dev.tidemark.server.backup.BackupProtocol.Inspection;
+import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Text;
 import dev.tidemark.storage.segment.SegmentChecker;
 import dev.tidemark.transport.control.ControlClient;
@@ -173,9 +174,13 @@ final class BaseCopier {
   private Set<String> discardOtherFiles(List<ExportedFile> files) throws IOException {
     Map<String, String> versionsByPath =
         files.stream().collect(Collectors.toMap(ExportedFile::path, ExportedFile::version));
+    Map<String, Long> sizesByName = repository.getStorage().listFiles();
     List<BaseFile> otherFiles =
         storedFiles.stream()
-            .filter(file -> !file.version().equals(versionsByPath.get(file.path())))
+            .filter(
+                file ->
+                    !file.version().equals(versionsByPath.get(file.path()))
+                        || !isIntact(file.file(), sizesByName))
             .toList();
     if (!otherFiles.isEmpty()) {
       storedFiles.removeAll(Set.copyOf(otherFiles));
@@ -184,6 +189,19 @@ final class BaseCopier {
       writer.deleteFiles(otherFiles.stream().map(BaseFile::file).toList());
     }
     return storedFiles.stream().map(BaseFile::path).collect(Collectors.toSet());
+  }
+
+  /** Reading an object store again would cost as much as the copy. */
+  private boolean isIntact(ArchiveFile file, Map<String, Long> sizesByName) {
+    try {
+      repository.checkSize(file, sizesByName.get(file.name()));
+      if (!repository.getStorage().isRemote()) {
+        repository.verifyFile(file, _ -> {});
+      }
+      return true;
+    } catch (IOException | CommandException _) {
+      return false;
+    }
   }
 
   /** Returns false for a segment with a damaged record. */

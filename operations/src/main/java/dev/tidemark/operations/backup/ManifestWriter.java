@@ -174,6 +174,8 @@ final class ManifestWriter implements AutoCloseable {
     BackupManifest written = updateManifest(present -> present);
     try {
       written.listFiles(repository).forEach(file -> names.remove(file.name()));
+      BackupManifest.listBaseFiles(repository, written.pendingFiles())
+          .forEach(file -> names.remove(file.name()));
     } catch (CommandException failure) {
       throw BackupChecker.addAdvice(failure);
     }

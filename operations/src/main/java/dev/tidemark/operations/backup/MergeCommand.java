@@ -94,7 +94,11 @@ public final class MergeCommand implements Callable<Integer> {
       StateDirectory state = new StateDirectory(directory.resolve("state"));
       Disk.SYSTEM.deleteTree(state.path());
       try {
-        var _ = new StateRestorer(repository, manifest, lastTid).restoreStore(state);
+        StateRestorer restorer = new StateRestorer(repository, manifest, lastTid);
+        if (restorer.restoreStore(state).lastCommitTid() > lastTid) {
+          return; // The base is ahead of the increments, and a later replay would skip what was
+                  // rewound.
+        }
         try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), lastTid)) {
           changeLog.sync();
         }

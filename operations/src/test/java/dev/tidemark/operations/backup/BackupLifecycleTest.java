@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Further bases, merges, retention, resumption and the checks of later runs. */
 class BackupLifecycleTest {
@@ -109,8 +112,9 @@ class BackupLifecycleTest {
     }
   }
 
-  @Test
-  void interruptedBaseKeepsItsLargeFiles() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedBaseKeepsItsIntactFiles(boolean damaged) throws Exception {
     fixture.createObjects(6);
     fixture.runBackup().assertSuccess();
     List<BaseFile> copiedFiles;
@@ -123,11 +127,16 @@ class BackupLifecycleTest {
     fixture.runRestore().assertFailure(ExitCode.USAGE, "incomplete");
     long tid = fixture.storeText("after the interruption");
 
+    ArchiveFile segment =
+        Collections.max(copiedFiles, Comparator.comparingLong(file -> file.file().sizeBytes()))
+            .file();
+    if (damaged) {
+      Files.write(backup.resolve(segment.name()), new byte[8], StandardOpenOption.WRITE);
+    }
+
     fixture.runBackup().assertSuccess();
 
-    BaseFile segment =
-        Collections.max(copiedFiles, Comparator.comparingLong(file -> file.file().sizeBytes()));
-    assertThat(TestBackups.listFiles(backup)).contains(segment.file());
+    assertThat(TestBackups.listFiles(backup).contains(segment)).isEqualTo(!damaged);
     assertNoUnlistedFiles();
     fixture.assertRestores(tid);
   }
