@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestWriter implements AutoCloseable {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(8);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(1500);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int DELETE_CONCURRENCY = 16;
 
@@ -79,26 +79,33 @@ final class ManifestWriter implements AutoCloseable {
           storage.formatLocation("") + " is not empty and has no " + Repository.MANIFEST);
     }
     if (storage.isRemote()) {
-      long intervalMillis = RENEWAL_INTERVAL.toMillis() / 2;
+      long intervalMillis = POLL_INTERVAL.toMillis();
       var _ =
           renewalTimer.scheduleWithFixedDelay(
               this::renewLease, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
   }
 
+  /** One change proves no live writer, because a killed one's last write may arrive late. */
   private Revision awaitLease(Revision first) throws IOException, InterruptedException {
     Revision latest = first;
-    for (long count = LEASE_TIMEOUT.dividedBy(POLL_INTERVAL); count > 0; count--) {
-      if (BackupManifest.decode(repository, latest).writer().id().isEmpty()) {
-        return latest;
-      }
-      if (!latest.tag().equals(first.tag())) {
-        throw createConflictError();
-      }
+    long maxPollCount = LEASE_TIMEOUT.dividedBy(POLL_INTERVAL);
+    for (long pollCount = 0; pollCount < maxPollCount && hasWriter(latest); pollCount++) {
       Thread.sleep(POLL_INTERVAL);
-      latest = Objects.requireNonNullElse(repository.findManifest(), latest);
+      Revision previous = latest;
+      latest = Objects.requireNonNullElse(repository.findManifest(), previous);
+      if (!latest.tag().equals(previous.tag()) && hasWriter(latest)) {
+        if (!previous.tag().equals(first.tag())) {
+          throw createConflictError();
+        }
+        pollCount = 0;
+      }
     }
-    return first;
+    return latest;
+  }
+
+  private boolean hasWriter(Revision revision) {
+    return !BackupManifest.decode(repository, revision).writer().id().isEmpty();
   }
 
   Repository getRepository() {

@@ -97,7 +97,7 @@ public final class MergeCommand implements Callable<Integer> {
         StateRestorer restorer = new StateRestorer(repository, manifest, lastTid);
         if (restorer.restoreStore(state).lastCommitTid() > lastTid) {
           return; // The base is ahead of the increments, and a later replay would skip what was
-                  // rewound.
+          // rewound.
         }
         try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), lastTid)) {
           changeLog.sync();
