@@ -305,6 +305,10 @@ public final class ServerCore {
     return counters;
   }
 
+  public long estimateIndexMemoryBytes() {
+    return environment.store().estimateIndexMemoryBytes();
+  }
+
   public Spool getSpool() {
     return commitContext.spool();
   }

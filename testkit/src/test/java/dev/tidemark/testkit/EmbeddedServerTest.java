@@ -89,7 +89,9 @@ class EmbeddedServerTest {
         .contains(
             "\ntidemark_commits_total 1.0\n",
             "\ntidemark_primary 1.0\n",
-            "\njvm_memory_used_bytes");
+            "\ntidemark_memory_bytes{use=\"index\"} 4096.0\n",
+            "\njvm_memory_used_bytes")
+        .containsPattern("\ntidemark_resident_memory_bytes [1-9]");
     assertThat(fetchPage("/health/ready").statusCode()).isEqualTo(200);
     server.getServer().getCore().setDraining(true);
     assertThat(fetchPage("/health/ready").statusCode()).isEqualTo(503);

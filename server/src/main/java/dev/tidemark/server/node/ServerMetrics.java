@@ -80,7 +80,11 @@ final class ServerMetrics implements AutoCloseable {
           _ -> (double) credentials.getExpiry().getEpochSecond());
     }
     Stream.of(
-            gcMetrics, new JvmMemoryMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics())
+            gcMetrics,
+            new MemoryMetrics(() -> core.get().estimateIndexMemoryBytes()),
+            new JvmMemoryMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics())
         .forEach(binder -> binder.bindTo(registry));
   }
 

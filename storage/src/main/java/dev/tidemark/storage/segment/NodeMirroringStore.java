@@ -274,6 +274,12 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
   }
 
   @Override
+  public long estimateIndexMemoryBytes() {
+    Long mirrorBytes = readMirror(SegmentObjectStore::estimateIndexMemoryBytes);
+    return store.estimateIndexMemoryBytes() + (mirrorBytes == null ? 0 : mirrorBytes);
+  }
+
+  @Override
   public void requestMetadataScrub() {
     updateMirror(SegmentObjectStore::requestMetadataScrub);
     store.requestMetadataScrub();
