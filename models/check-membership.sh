@@ -16,6 +16,6 @@ for mutation in KEPT_SWITCH EARLY_SWITCH; do
   check_result violated -DPLAN=REPLACEMENT "${first_leader_only[@]}" -DSWITCHES=2 "-D$mutation"
 done
 check_result safe -DPLAN=REPLACEMENT "${first_leader_only[@]}" -DSWITCHES=2
-check_result safe -DPLAN=GROWTH "${first_leader_only[@]}" -DSWITCHES=2
+check_result safe -DPLAN=GROWTH "${first_leader_only[@]}" -DSWITCHES=2 -DLOSSES=1
 check_result safe -DPLAN=TWO_REPLACEMENTS -DLEADERS=1
 check_result safe -DPLAN=REPLACEMENT

@@ -32,8 +32,9 @@ for mutation in COPIED_MARKER REPEATED_WITHDRAWAL LATE_WITHDRAWAL; do
 done
 check_result safe "${four_voters[@]}" -DLOSSES=2
 check_result safe "${four_voters[@]}" -DLOSSES=1 -DMOVES=1
+check_result safe -DVOTERS=4 -DTERMS=2 -DREBOOTS=3 -DLOSSES=1 -DCANDIDACIES=2 -DENTRIES=1
 check_result safe -DVOTERS=4 "${recovery[@]}"
-check_result safe "${deposit[@]}"
+check_result safe "${deposit[@]}" -DTERMS=2 -DCANDIDACIES=2
 check_result safe -DVOTERS=3 "${recovery[@]}" -DDEPOSITS=1
 check_result safe -DVOTERS=3 "${recovery[@]}"
 check_result safe -DVOTERS=5 "${recovery[@]}" -DCANDIDACIES=2

@@ -61,7 +61,7 @@ The argument overlooked that they need not after a reboot, and that time is an i
 | 3 | 3 | 2 | 2 pauses | The survivor is not retired | Violated after 29,694 |
 | 3 | 3 | 2 | 2 pauses | An expired leader keeps its role | Safe, 340,549; a violation was expected. It steps down anyway, as after a reboot |
 
-**Cost.** A recovery takes a minute. With one of three voters down, a second that is stopped for a minute, or whose wall clock jumps by as
+**Cost.** A recovery takes a minute. With one of three voters down, a second that is stopped for a minute without a [deposit](../reboots-beside-dead-voter.md#deposits), or whose wall clock jumps by as
 much, stops the cluster as a reboot does. Markers of 0.3 have no time, so the first election after the upgrade needs every voter.
 
 **Tests.** `MarkerExpiryTest`, `SupersededServersTest.formerMajorityDoesNotServeWhileItsSuccessorIsDown` and `RecoveryAuthorityTest`.
@@ -69,3 +69,4 @@ much, stops the cluster as a reboot does. Markers of 0.3 have no time, so the fi
 **The remainder.** A majority behind a partition receives the same whether the survivor is down or recovered, and must commit in the first
 run. So must all the old voters together, if the survivor was a read replica or an empty server takes its address. `recover` has the same input
 whether they are lost or unreachable. Retirement at first contact still limits those cases, and deletes nothing.
+Three of four voters need no markers, so `recover` must [exclude two of them](../reboots-beside-dead-voter.md#forced-recovery).

@@ -134,7 +134,13 @@ class FourVoterRuleTest {
 
   @Test
   void leadershipTransferNeedsNoSecondElection() {
+    // The target then knows no process from an earlier pre-vote.
+    cluster.stop(nodes.get(1));
+    nodes.get(1).start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
     cluster.stop(nodes.get(3));
+    cluster.commit();
     long term = nodes.get(0).getLedTerm();
     CompletableFuture<Void> result =
         nodes.get(0).getLog().transferLeadership(nodes.get(1).getMember().id());
