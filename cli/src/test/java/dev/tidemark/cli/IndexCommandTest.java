@@ -126,7 +126,7 @@ class IndexCommandTest {
       long[] oids = client.listOids(tx.getSnapshotTid(), 0, Limits.END_CLIENT_OID).toArray();
       assertThat(tx.loadVersions(oids))
           .hasSizeGreaterThan(POST_COUNT + 10)
-          .filteredOn(version -> !version.kind().isProtected())
+          .filteredOn(version -> version.kind() == ObjectKind.PLAIN)
           .extracting(ObjectVersion::oid)
           .containsExactly(TidemarkClient.ROOT_OID);
     }
