@@ -45,6 +45,7 @@ Only the last was built.
 - A returning voter asked only the members in its configuration for a successor, and replicas are usually added later. It now also asks those in its log, before its client port opens.
 - `member add` refused the original cluster directory, and a recovery in place makes no other. It now takes the ID and the retired servers from the running cluster.
 - The simulation's first failure (1 of 27 recoveries) was its own: it emptied a lost server, did not count that as a lost disk, and then destroyed two more of five.
+  Two more of 2,400 runs destroyed the longest log before the first election. Every survivor now counts as a lost disk until it is current. After that, 900 runs with 98 recoveries passed.
 
 ## Limits
 

@@ -323,6 +323,8 @@ final class SimulatedServer {
     try (OfflineLog log = openOfflineLog(copyImage(survivor.image()), createLogSettings())) {
       install(member, survivor.image().state().createCopy(), false);
       log.writeFork(createLogSettings(), createOfflineEnvironment(disk));
+      // Until the others have caught up, this disk may be the only one with some commits.
+      dataLost = true;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
