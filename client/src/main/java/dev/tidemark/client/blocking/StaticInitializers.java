@@ -68,6 +68,8 @@ public final class StaticInitializers {
       protocol.ErrorCode
       protocol.GarbageOptions
       protocol.GarbageReport$Phase
+      protocol.ImportMarker
+      protocol.InvalidationReader
       protocol.Limits
       protocol.Lz4Library
       protocol.Message$AllocateOids
