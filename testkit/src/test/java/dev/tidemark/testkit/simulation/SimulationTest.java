@@ -136,13 +136,14 @@ class SimulationTest {
 
   @Test
   void plantedMergeDefectIsFound() {
-    Optional<AssertionError> violation =
+    // Some seeds first report M4, because the defect also makes the servers' merges differ.
+    Stream<String> violations =
         LongStream.range(0, SEED_COUNT)
             .mapToObj(seed -> Simulation.runWithPlantedMergeDefect(seed).violation())
             .filter(Objects::nonNull)
-            .findFirst();
+            .map(AssertionError::getMessage);
 
-    assertThat(violation.orElseThrow()).hasMessageStartingWith("M3: ");
+    assertThat(violations.anyMatch(message -> message.startsWith("M3: "))).isTrue();
   }
 
   @Test
