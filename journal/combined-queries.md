@@ -43,7 +43,7 @@ The old and the new `objects` module, alternately, on one thread with a warm cac
 | A render with a join, CPU µs | 9.0, 10.7, 9.8 | 9.8, 9.6, 9.3 |
 | A search for two words, CPU µs | 28, 26, 34 | 32, 32, 31 |
 
-## Mistakes
+## Limits of a reply
 
-- A reply stopped adding members once its query had read 2,048 nodes, which a union reaches easily. A required query now bounds only itself.
-- A page's limit of 256 leaves would end a sparse intersection before its 20 results, so a selection has 2,048.
+- A reply stopped adding members once its query had read 2,048 nodes, which a union reaches easily. A required query now bounds only itself. Our first test of round trips missed this: its unions were too small.
+- A selection's page may read 2,048 leaves instead of 256. By our estimate, 20 results of one section in 20 and a rare author take 400.

@@ -23,3 +23,5 @@ The correction scans an index on one thread in one snapshot, and an interruption
 ## Results
 
 On 4 CPUs of a busy host, with 1,000,000 articles: the build took 0.7 s for the members, 1.3 s for 20 sections and 1.8 s for 200 tags in sorted runs. A cached count takes 3 µs, and the counts of 200 tags 0.13 ms, as at 30,000.
+
+Planted bugs: without the sequence number, `CountsTest` failed in two of three runs, since that is a race. It also finds an undo that omits the count of members, and `DamagedMemberTest` a removal by scan that omits the counts.

@@ -66,6 +66,7 @@ class CombinedQueryTest {
                         .sortValueAtLeast(900)
                         .limit(9)
                         .listValues(),
+            all -> tx -> selectManyDays(all, tx).limit(20).listValues(),
             all -> tx -> all.select(tx, BY_SECTION).listDistinctKeys());
     for (var query : queries) {
       ObjectDatabase reader = SERVER.openDatabase(Post.class);
@@ -230,6 +231,14 @@ class CombinedQueryTest {
                         day % 5,
                         day,
                         "tide a%s b%s c%s".formatted(day % 3, day % 7, day))));
+  }
+
+  /** Its 2,000 cursors read more nodes than a server allows for the dependents of a query. */
+  private static IndexQuery<Post, Integer, Void> selectManyDays(
+      IndexedCollection<Post> posts, ObjectSnapshot snapshot) {
+    var days = posts.select(snapshot, BY_DAY);
+    return days.withAnyKey(IntStream.range(0, 1000).boxed().toList())
+        .intersect(days.lessThan(1000));
   }
 
   private static IndexQuery<Post, String, Void> selectSectionAndAuthor(
