@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands register none of the application's classes. */
 class IndexCommandTest {
@@ -91,15 +93,19 @@ class IndexCommandTest {
         .contains("already has the key section 0");
   }
 
-  @Test
-  void importedCollectionStaysProtected(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importedCollectionStaysProtected(boolean needsHandover, @TempDir Path directory) {
     posts.buildIndex(BY_WORD.counted());
     posts.buildMemberCount();
     Path export = directory.resolve("export");
     runCommand(server, ExitCode.SUCCESS, "export", "--output", export);
     try (EmbeddedServer target = EmbeddedServer.start()) {
-      runCommand(target, ExitCode.SUCCESS, "import", "--input", export);
       try (TidemarkClient targetClient = target.createClientBuilder().connect()) {
+        if (needsHandover) {
+          createAndDeleteObject(targetClient, client.claimOids(0));
+        }
+        runCommand(target, ExitCode.SUCCESS, "import", "--input", export);
         assertOnlyRootIsPlain(targetClient);
         ObjectDatabase.open(targetClient, Post.class)
             .run(tx -> tx.set(members.getFirst(), createPost(POST_COUNT, 1)));
@@ -109,6 +115,13 @@ class IndexCommandTest {
       }
       runCommand(target, ExitCode.SUCCESS, "index", "check", "posts");
     }
+  }
+
+  /** An import into a database that was ever written creates no nodes with their kind. */
+  static void createAndDeleteObject(TidemarkClient writer, long oid) {
+    writer.claimOids(oid);
+    writer.run(tx -> tx.create(oid, new byte[1]));
+    writer.run(tx -> tx.delete(oid));
   }
 
   private void assertCountsFollowADeletion(ObjectDatabase imported) {

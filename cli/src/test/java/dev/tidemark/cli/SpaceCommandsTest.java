@@ -161,11 +161,7 @@ class SpaceCommandsTest {
     runOn(server, "export", "--output", export);
     try (EmbeddedServer copy = EmbeddedServer.start()) {
       try (TidemarkClient writer = copy.createClientBuilder().connect()) {
-        // A database that was ever written gets the nodes as plain objects.
-        long unusedOid = client.claimOids(0);
-        writer.claimOids(unusedOid);
-        writer.run(tx -> tx.create(unusedOid, new byte[1]));
-        writer.run(tx -> tx.delete(unusedOid));
+        IndexCommandTest.createAndDeleteObject(writer, client.claimOids(0));
         runOn(copy, "import", "--input", export);
         ObjectDatabase database = ObjectDatabase.open(writer, Post.class);
         IndexedCollection<Post> posts =
