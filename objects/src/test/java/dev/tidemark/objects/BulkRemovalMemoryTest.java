@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testing.StartsProcesses;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,16 +41,8 @@ class BulkRemovalMemoryTest {
     Ref<Stock> stock = database.run(tx -> tx.create(new Stock(items)));
 
     Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx80m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                OldApplication.class.getName(),
-                SERVER.getServer().getAddress(),
-                Long.toString(stock.oid()))
+        SERVER
+            .createClientProcess(OldApplication.class, "80m", Long.toString(stock.oid()))
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -67,13 +57,7 @@ class BulkRemovalMemoryTest {
     private OldApplication() {}
 
     static void main(String[] arguments) {
-      try (TidemarkClient client =
-          TidemarkClient.builder()
-              .servers(arguments[0])
-              .inMemoryCache()
-              .cacheSizeBytes(16 << 20)
-              .unavailableTimeout(Duration.ofMinutes(1))
-              .connect()) {
+      try (TidemarkClient client = TestDatabase.connectClient(arguments[0])) {
         Ref<OldStock> stock = new Ref<>(Long.parseLong(arguments[1]));
         ObjectDatabase.open(client, OldStock.class).run(tx -> tx.get(stock).items().clear(tx));
       }

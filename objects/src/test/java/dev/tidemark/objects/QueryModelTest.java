@@ -10,8 +10,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,16 +64,8 @@ class QueryModelTest {
   void pagesAlternateBetweenTwoProcesses() throws IOException, InterruptedException {
     fillCollection(false);
     Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx128m",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                PageServer.class.getName(),
-                SERVER.getServer().getAddress(),
-                name)
+        SERVER
+            .createClientProcess(PageServer.class, "128m", name)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     try (BufferedReader replies = process.inputReader(StandardCharsets.UTF_8);
@@ -116,13 +106,7 @@ class QueryModelTest {
     private PageServer() {}
 
     static void main(String[] arguments) {
-      try (TidemarkClient client =
-          TidemarkClient.builder()
-              .servers(arguments[0])
-              .inMemoryCache()
-              .cacheSizeBytes(16 << 20)
-              .unavailableTimeout(Duration.ofMinutes(1))
-              .connect()) {
+      try (TidemarkClient client = TestDatabase.connectClient(arguments[0])) {
         ObjectDatabase database = ObjectDatabase.open(client, Article.class);
         var articles = database.openCollection(arguments[1], Article.class);
         for (String request = IO.readln(); request != null; request = IO.readln()) {

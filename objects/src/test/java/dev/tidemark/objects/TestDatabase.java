@@ -2,6 +2,8 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.testkit.EmbeddedServer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +41,30 @@ final class TestDatabase implements BeforeAllCallback, AfterEachCallback, AfterA
     TidemarkClient client = server.createClientBuilder().connect();
     clients.add(client);
     return client;
+  }
+
+  /** Prepares a JVM whose arguments are the server's address and {@code argument}. */
+  ProcessBuilder createClientProcess(Class<?> mainClass, String maxHeap, String argument) {
+    return new ProcessBuilder(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xmx" + maxHeap,
+        "-XX:+ExitOnOutOfMemoryError",
+        "--enable-native-access=ALL-UNNAMED",
+        "-cp",
+        System.getProperty("java.class.path"),
+        mainClass.getName(),
+        server.getAddress(),
+        argument);
+  }
+
+  /** Connects the client of such a JVM. */
+  static TidemarkClient connectClient(String address) {
+    return TidemarkClient.builder()
+        .servers(address)
+        .inMemoryCache()
+        .cacheSizeBytes(16 << 20)
+        .unavailableTimeout(Duration.ofMinutes(1))
+        .connect();
   }
 
   /** Opens a database on a new client, which sees every commit saved so far. */
