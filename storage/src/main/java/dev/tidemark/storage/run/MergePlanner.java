@@ -28,8 +28,12 @@ final class MergePlanner {
     this.limits = limits;
   }
 
-  /** {@code changedNodes} may repeat nodes, and include some that are not full. */
-  Plan planMerges(List<NodePath> changedNodes, List<Merge> pendingMerges, long tick) {
+  /**
+   * {@code changedNodes} may repeat nodes, and include some that are not full. Small commits wait
+   * while a tick installs its merges, so unless it {@code isBulk}, those read about one buffer.
+   */
+  Plan planMerges(
+      List<NodePath> changedNodes, List<Merge> pendingMerges, long tick, boolean isBulk) {
     LongSet oids = new LongOpenHashSet();
     List<Candidate> candidates = new ArrayList<>();
     for (NodePath path : changedNodes) {
@@ -42,16 +46,24 @@ final class MergePlanner {
     List<NodeAddress> busyNodes =
         new ArrayList<>(pendingMerges.stream().map(Merge::address).toList());
     Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
+    long plannedBytes = 0;
     for (Candidate candidate : candidates) {
       NodePath path = candidate.path;
       if (pendingMerges.stream().anyMatch(merge -> isMergeOf(merge, path))) {
         continue; // The installation makes it a candidate again.
       }
+      Merge planned = createMerge(path, tick + RunLimits.MERGE_DELAY_TICKS);
+      long inputBytes =
+          Run.sumRuns(
+              path.node().runs().subList(planned.startIndex(), planned.endIndex()), Run::sizeBytes);
+      boolean fitsTick =
+          isBulk || plan.merges.isEmpty() || plannedBytes + inputBytes <= limits.bufferBytes();
       boolean hasTurn =
-          plan.merges.size() < RunLimits.MAX_MERGES_PER_TICK
+          (plan.merges.size() < RunLimits.MAX_MERGES_PER_TICK && fitsTick)
               || candidate.percent >= 2 * FULL_PERCENT;
       if (hasTurn && busyNodes.stream().noneMatch(path::isAdjacentTo)) {
-        plan.merges.add(createMerge(path, tick + RunLimits.MERGE_DELAY_TICKS));
+        plan.merges.add(planned);
+        plannedBytes += inputBytes;
       } else {
         plan.waitingNodes.add(path.getAddress());
       }

@@ -196,7 +196,8 @@ final class RunMapUpdate {
     for (NodeAddress address : editor.listChangedNodes(root.waitingNodes())) {
       var _ = tryStep(() -> candidates.add(editor.findNode(address)));
     }
-    MergePlanner.Plan plan = new MergePlanner(limits).planMerges(candidates, merges, tick);
+    MergePlanner.Plan plan =
+        new MergePlanner(limits).planMerges(candidates, merges, tick, directRun != null);
     merges.addAll(plan.merges());
 
     state.root =
