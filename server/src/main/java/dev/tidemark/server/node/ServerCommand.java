@@ -82,6 +82,7 @@ public final class ServerCommand implements Callable<Integer> {
     config.checkHeap(Runtime.getRuntime().maxMemory());
     awaitHostNames(config);
     TidemarkServer server = TidemarkServer.start(config);
+    ThreadPriorities.startScanning();
     Thread.setDefaultUncaughtExceptionHandler(
         (_, failure) -> server.getFailure().complete(failure));
     Runtime.getRuntime()

@@ -39,7 +39,14 @@ final class ThreadPriorities {
       List.of("tidemark-commit", "tidemark-raft", "tidemark-log-wr", "tidemark-apply");
   private static final List<String> BATCH_PREFIXES =
       List.of(
-          "tidemark-nodes", "tidemark-mainte", "tidemark-scrubb", "store-", "C1 ", "C2 ", "ZWorker");
+          "tidemark-nodes",
+          "tidemark-mainte",
+          "tidemark-scrubb",
+          "store-",
+          "C1 ",
+          "C2 ",
+          "ZWorker",
+          "Shenandoah GC");
 
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SHORT_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
