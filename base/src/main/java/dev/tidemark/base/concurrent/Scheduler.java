@@ -1,7 +1,7 @@
 package dev.tidemark.base.concurrent;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -65,5 +65,5 @@ public interface Scheduler extends Executor {
    *
    * @param durable whether the reply follows a write to a server's disk, which takes longer
    */
-  default void pollUntilDone(Future<?> result, boolean durable) {}
+  default void pollUntilDone(CompletableFuture<?> result, boolean durable) {}
 }

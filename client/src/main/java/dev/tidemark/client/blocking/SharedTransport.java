@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */
 public final class SharedTransport {
-  /** Under load most callers park, and their replies saturate fewer loops than there are CPUs. */
+  /** A busier loop handles more replies for each wake-up (journal/cpu-scheduling.md). */
+  private static final int CPUS_PER_LOOP = 4;
+
+  private static final int MIN_LOOP_COUNT = 4;
   private static final int MAX_LOOP_COUNT = 32;
 
   private static @Nullable SocketTransport transport;
@@ -16,7 +19,9 @@ public final class SharedTransport {
   public static synchronized SocketTransport acquire() {
     if (transport == null) {
       int cpuCount = Runtime.getRuntime().availableProcessors();
-      transport = new SocketTransport("tidemark-client", Math.min(cpuCount, MAX_LOOP_COUNT));
+      int loopCount =
+          Math.clamp(cpuCount / CPUS_PER_LOOP, Math.min(cpuCount, MIN_LOOP_COUNT), MAX_LOOP_COUNT);
+      transport = new SocketTransport("tidemark-client", loopCount);
     }
     userCount++;
     return transport;

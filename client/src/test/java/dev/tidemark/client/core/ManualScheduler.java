@@ -4,7 +4,7 @@ import dev.tidemark.base.concurrent.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A scheduler that runs only when the test steps it, on a clock that the test moves. */
@@ -22,7 +22,7 @@ public final class ManualScheduler implements Scheduler {
   Runnable onPoll = () -> {};
 
   @Override
-  public void pollUntilDone(Future<?> result, boolean durable) {
+  public void pollUntilDone(CompletableFuture<?> result, boolean durable) {
     onPoll.run();
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.transport.socket;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,29 @@ final class CpuBudget {
   private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
   private static final CpuContention CONTENTION = new CpuContention(System.nanoTime());
 
+  /**
+   * A caller that waits on a CPU saves a wake-up, but many of them take the CPUs and the carriers
+   * that their replies need, which prolongs every wait (journal/cpu-scheduling.md).
+   */
+  private static final int MAX_WAITING_CALLERS = Math.max(2, CPU_COUNT * 3 / 8);
+
+  private static final AtomicInteger WAITING_CALLER_COUNT = new AtomicInteger();
+
   private CpuBudget() {}
+
+  /** Counts a caller that waits for the reply to a read, whether it spins, blocks or parks. */
+  static void addWaitingCaller() {
+    WAITING_CALLER_COUNT.incrementAndGet();
+  }
+
+  static void removeWaitingCaller() {
+    WAITING_CALLER_COUNT.decrementAndGet();
+  }
+
+  /** Returns whether so many callers wait that none may occupy a CPU or a carrier. */
+  static boolean exceedsWaiterLimit() {
+    return WAITING_CALLER_COUNT.get() > MAX_WAITING_CALLERS;
+  }
 
   /**
    * Returns the right to spin on one CPU, or null if all are taken or the CPUs are contended.
@@ -33,7 +56,7 @@ final class CpuBudget {
    * @param isReader whether the caller would read the socket, rather than wait for one that does
    */
   static @Nullable Permit tryAcquireSpinPermit(long nowNanos, boolean isReader) {
-    if (!CONTENTION.allowsPolling(nowNanos)) {
+    if (exceedsWaiterLimit() || !CONTENTION.allowsPolling(nowNanos)) {
       return null;
     }
     // Readers start with the permits that the others cannot take.
@@ -51,7 +74,7 @@ final class CpuBudget {
    * Takes the right of a virtual thread to block its carrier, and returns whether there was one.
    */
   static boolean tryAcquireCarrier() {
-    return CARRIERS.tryAcquire();
+    return !exceedsWaiterLimit() && CARRIERS.tryAcquire();
   }
 
   static void releaseCarrier() {

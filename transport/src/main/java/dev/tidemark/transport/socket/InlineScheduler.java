@@ -4,8 +4,8 @@ import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.base.concurrent.SerialExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -84,7 +84,7 @@ public final class InlineScheduler implements Scheduler {
   }
 
   @Override
-  public void pollUntilDone(Future<?> result, boolean durable) {
+  public void pollUntilDone(CompletableFuture<?> result, boolean durable) {
     replyPoller.pollUntilDone(result, durable);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.transport.socket;
 
 import dev.tidemark.base.concurrent.SerialExecutor;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,12 +44,32 @@ final class ReplyPoller {
     }
   }
 
-  void pollUntilDone(Future<?> result, boolean durable) {
+  void pollUntilDone(CompletableFuture<?> result, boolean durable) {
     SocketConnection polled = connection;
     if (polled == null || result.isDone()) {
       return;
     }
     Reader caller = new Reader(polled, result);
+    if (durable) {
+      pollSocket(caller, true);
+      return;
+    }
+    CpuBudget.addWaitingCaller();
+    boolean isRemovalDeferred = false;
+    try {
+      pollSocket(caller, false);
+      if (!result.isDone()) {
+        var _ = result.whenComplete((_, _) -> CpuBudget.removeWaitingCaller());
+        isRemovalDeferred = true;
+      }
+    } finally {
+      if (!isRemovalDeferred) {
+        CpuBudget.removeWaitingCaller();
+      }
+    }
+  }
+
+  private void pollSocket(Reader caller, boolean durable) {
     try {
       if (!durable && spinHistory.shouldTry()) {
         caller.spin();
@@ -103,6 +124,7 @@ final class ReplyPoller {
           tryRead();
         } while (isWaiting()
             && System.nanoTime() - startNanos < MAX_SPIN_NANOS
+            && !CpuBudget.exceedsWaiterLimit()
             && permit.yieldCpu());
       }
       spinHistory.record(result.isDone());

@@ -90,6 +90,25 @@ class SocketTransportTest {
   }
 
   @Test
+  void callersStopSpinningWhileManyWaitAndResumeAfterwards() {
+    EchoClient client = new EchoClient("127.0.0.1");
+    client.checkEcho(1);
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int count = 0; count < Runtime.getRuntime().availableProcessors() + 2; count++) {
+      results.add(new CompletableFuture<>());
+      client.scheduler.pollUntilDone(results.getLast(), false);
+    }
+    try {
+      assertThat(CpuBudget.tryAcquireSpinPermit(System.nanoTime(), true)).isNull();
+      assertThat(CpuBudget.tryAcquireCarrier()).isFalse();
+      client.checkEcho(1);
+    } finally {
+      results.forEach(result -> result.cancel(false));
+    }
+    assertThat(CpuBudget.exceedsWaiterLimit()).isFalse();
+  }
+
+  @Test
   void concurrentCallersLoseNoReplyDespiteInterrupts() throws Exception {
     EchoClient client = new EchoClient("127.0.0.1");
     List<FutureTask<Void>> tasks = new ArrayList<>();
@@ -144,6 +163,7 @@ class SocketTransportTest {
               });
     } finally {
       callerGate.release();
+      stallingResult.cancel(false);
     }
   }
 
