@@ -54,7 +54,7 @@ public final class CopyReceiver {
     StoreDownload.@Nullable Base findBase();
 
     /** Opens connections whose I/O has threads of its own. */
-    PeerConnections openBulkConnections();
+    PeerConnections openBulkConnections(Duration requestTimeout);
 
     CopyRepair.VersionFinder createVersionFinder(CopyPeers peers);
   }
@@ -150,11 +150,6 @@ public final class CopyReceiver {
     directories.getIncoming().writeCheckpoint(state);
     directories.markComplete();
     isBaseDamaged = false;
-    if (export.floorTid() > state.getHorizonTid()) {
-      LOGGER.info(
-          "The copy has the history after TID {}; loads of older snapshots ask the other servers",
-          export.floorTid());
-    }
   }
 
   private Export createExport(Member peer, ExportRequest request) {
@@ -204,6 +199,11 @@ public final class CopyReceiver {
       lastReportNanos.set(System.nanoTime());
       transfer = new Transfer(peer.id(), meter);
       copyAllRanges(download, meter);
+      if (download.getHistoryFloorTid() > state.getHorizonTid()) {
+        LOGGER.info(
+            "The copy has the history after TID {}; loads of older snapshots ask the other servers",
+            download.getHistoryFloorTid());
+      }
     }
   }
 

@@ -94,9 +94,10 @@ public final class StoreDownload implements AutoCloseable {
     progress.writeTo(directories.disk(), directories.getProgressFile());
     store = storeOpener.apply(directories.getIncoming().getObjectsDirectory());
     store.setHorizon(source.state().getHorizonTid());
-    importer = store.createImporter(source.floorTid(), source.state().getLastCommitTid());
-    repair =
-        new CopyRepair(importer, versionFinder, source.floorTid(), source.state().getLastTid());
+    // A store that has reached the source's floor everywhere misses no version.
+    long floorTid = saved.steps().getLast().tid() < source.floorTid() ? source.floorTid() : 0;
+    importer = store.createImporter(floorTid, source.state().getLastCommitTid());
+    repair = new CopyRepair(importer, versionFinder, floorTid, source.state().getLastTid());
   }
 
   /**
@@ -138,6 +139,10 @@ public final class StoreDownload implements AutoCloseable {
   /** Returns the disk space of the store. */
   public long getSizeBytes() {
     return store.getSizeBytes();
+  }
+
+  public long getHistoryFloorTid() {
+    return store.getHistoryFloorTid();
   }
 
   /** Counts the ranges that an earlier attempt has brought to the same state. */

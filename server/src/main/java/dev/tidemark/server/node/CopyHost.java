@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a store copy needs of the server that receives it. Thread-safe. */
 final class CopyHost implements CopyReceiver.Host, AutoCloseable {
-  /** Covers 16 chunks at the lowest {@code replication.copy_rate}, or the largest object. */
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(90);
-
   private final NodeResources node;
   private final Supplier<Replica> replica;
   private final RemoteRepairSource repairSource;
@@ -71,8 +68,8 @@ final class CopyHost implements CopyReceiver.Host, AutoCloseable {
   }
 
   @Override
-  public PeerConnections openBulkConnections() {
-    return node.createBulkConnections(CHUNK_TIMEOUT);
+  public PeerConnections openBulkConnections(Duration requestTimeout) {
+    return node.createBulkConnections(requestTimeout);
   }
 
   @Override

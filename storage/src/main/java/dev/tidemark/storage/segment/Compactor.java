@@ -99,12 +99,14 @@ final class Compactor {
         store.settings.garbageRatio() * liveBytes
             + HISTORY_GARBAGE_RATIO * Math.sqrt((double) store.getHistoryBytes() * liveBytes);
     long excessBytes = garbageBytes - 2 * store.settings.minSegmentBytes();
-    return excessBytes > allowedBytes
-            || (excessBytes > MIN_GARBAGE_RATIO * liveBytes
-                && excessBytes
-                    > store.disk.getUsableBytes(store.directory) / FREE_BYTES_PER_GARBAGE_BYTE)
-        ? best
-        : null;
+    boolean savesSpace =
+        best != null
+            && excessBytes > MIN_GARBAGE_RATIO * liveBytes
+            && excessBytes
+                > store.disk.getUsableBytes(store.directory) / FREE_BYTES_PER_GARBAGE_BYTE
+            // It saves none unless the segment can be packed afterwards.
+            && store.hasSpaceFor(best.sizeBytes);
+    return excessBytes > allowedBytes || savesSpace ? best : null;
   }
 
   private void relocateRecords(Segment segment) {
