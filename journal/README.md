@@ -75,6 +75,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Object store](object-store.md)
 - [Blobs](blobs.md)
 - [Garbage collection](garbage-collection.md)
+- [A day of history on twice the data](disk-use.md)
 - [Patches and the node cache](patches.md)
 - [Reading and updating trees in parallel](node-prefetch.md)
 - [Deleted files, and a page cache that lies](lost-files.md)
@@ -90,6 +91,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Cluster kinds and membership changes](membership.md)
 - [Members that are alive but sick](sick-members.md)
 - [Store copy, repair and member changes](store-copy.md)
+- [Copying a store by ranges of OIDs](logical-copy.md), which replaces its transfer of files
+- [Log retention by free space, and jobs that yield](log-retention.md)
 
 ## Operations and ZODB
 

@@ -1,5 +1,7 @@
 # Store copy, repair and member changes
 
+The transfer of objects described here was [replaced](logical-copy.md). The change log still travels this way.
+
 ## The problem
 
 A server that is empty, damaged or behind the retained log needs up to 1.5 TB from a peer while the

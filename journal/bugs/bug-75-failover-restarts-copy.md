@@ -1,4 +1,4 @@
-# Bug 75: a failover restarts a store copy (partly fixed)
+# Bug 75: a failover restarts a store copy
 
 **Found by** an independent model-written test of replication. The primary was killed when a new member had 80% of its copy, and the new
 primary sent all of it again.
@@ -6,10 +6,12 @@ primary sent all of it again.
 **Cause.** A copy resumes by file name and offset, but each server lays out its segments itself. An export or a restart ends its segments,
 and compaction and patches are its own decisions. The receiver always changed to the new primary at once.
 
-**Fix.** The receiver returns to its source for a quarter of the time that it has spent on the transfer, at most a minute. That covers a
+**Fix.** The copy [moves versions by ranges of OIDs](../logical-copy.md), which are the same on every server. The rest of this entry describes the attempts that kept files.
+
+**First fix, since removed.** The receiver returns to its source for a quarter of the time that it has spent on the transfer, at most a minute. That covers a
 restart of the source. With a source that was killed and started again, the last fifth of a 48 s copy took 19 s instead of 48 s, on a busy host.
 
-**What remains.** If the source stays away, the next one sends every chunk that differs. Two other fixes cannot close that, and were not built.
+**What remained.** If the source stays away, the next one sends every chunk that differs. Two other fixes cannot close that, and were not built.
 Exports that end no segment would leave the other causes. Chunks addressed by content would not match either: each overwritten object's header
 holds its server's address of the previous version. Reuse would have to work record by record, with a new protocol and space for two partial copies.
 
@@ -37,6 +39,4 @@ even at 40 bytes for each record, 1 TB of 2 KB objects needs 16 GB. And the part
 so a copy that fits today could fill the disk. An index on disk and a fallback for lack of space would avoid both. They need a second staging
 directory with its own crash recovery, and were not built.
 
-**Cost.** A copy whose source is gone for good continues up to a minute later.
-
-**Tests.** `CopySourceSelectorTest.waitsForFormerPrimaryUntilTimeout`. `CopyDownloadTest.resumesFromSourceWhoseSegmentsWereSealedElsewhere` is an expected failure.
+**Tests.** `StoreDownloadTest.resumesFromSourceWithAnotherLayout`, `PartialHistoryTest.copySurvivesItsSourceAndReadsOldSnapshotsFromPeers`, and the simulation.
