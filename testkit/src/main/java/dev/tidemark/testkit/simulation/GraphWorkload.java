@@ -244,6 +244,9 @@ final class GraphWorkload extends Workload {
           case RefusedException refused ->
               refused.getCode() == ErrorCode.DANGLING_REFERENCE
                   || refused.getCode() == ErrorCode.OBJECT_DELETED
+                  // A copy omits the history, so its server cannot collect at an earlier snapshot.
+                  || String.valueOf(refused.getMessage())
+                      .contains("A store copy has left the primary")
                   || (refused.getCode() == ErrorCode.DISK_FULL
                       && simulator.scenario.mayFillMajority());
           default -> false;

@@ -3,6 +3,7 @@ package dev.tidemark.testkit.simulation;
 import dev.tidemark.client.session.SessionOptions;
 import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -36,10 +37,17 @@ record Scenario(
     boolean wallClockFrozen,
     long retainedLogBytes,
     boolean collectsGarbage) {
-  static Scenario create(SeededRandom random, boolean collectsGarbage) {
+  /**
+   * Add new faults here. They have their own random stream, so each seed keeps its other choices.
+   */
+  private static final List<Fault> LATER_FAULTS =
+      List.of(Fault.SHUT_DOWN_SERVER, Fault.ROLL_BACK_TO_DEPOSIT);
+
+  static Scenario create(SeededRandom random, SeededRandom laterRandom, boolean collectsGarbage) {
     List<Fault> commonFaults =
-        List.copyOf(
+        new ArrayList<>(
             EnumSet.complementOf(EnumSet.of(Fault.LOSE_DATA_AND_PARTITION, Fault.MOVE_SERVER)));
+    commonFaults.removeAll(LATER_FAULTS);
     Set<Fault> faults = EnumSet.of(random.choose(commonFaults));
     double faultProbability = random.choose(0.1, 0.4, 0.9);
     for (Fault fault : commonFaults) {
@@ -65,6 +73,7 @@ record Scenario(
         }
       }
     }
+    LATER_FAULTS.stream().filter(_ -> laterRandom.isHit(faultProbability)).forEach(faults::add);
     if (collectsGarbage) {
       faults.remove(Fault.REPLACE_HISTORY);
       faults.add(Fault.CRASH_SERVER);

@@ -39,7 +39,7 @@ public final class Simulation {
   private Simulation() {}
 
   public static RunKind getKind(long seed) {
-    return Scenario.create(new SeededRandom(seed), false).kind();
+    return Scenario.create(new SeededRandom(seed), new SeededRandom(~seed), false).kind();
   }
 
   /**

@@ -66,7 +66,7 @@ final class Simulator {
 
   Simulator(long seed, boolean collectsGarbage, @Nullable Consumer<String> trace) {
     this.random = new SeededRandom(seed);
-    this.scenario = Scenario.create(random, collectsGarbage);
+    this.scenario = Scenario.create(random, new SeededRandom(~seed), collectsGarbage);
     this.trace = trace;
   }
 
