@@ -35,7 +35,11 @@ it, and bytes of an incomplete message count as an answer.
 | First | 528 | 559 |
 | Second | 636 | 721 |
 
-The election now sets the figure. It was not measured at 3x or on a quiet host.
+At 3x it was 793 ms. Reading the rule showed a cause that grows with the load: the allowance of 1 ms per KB counted all bytes since the last pong, also those sent after the
+unanswered ping. A client that keeps submitting commits to a paused server thus kept extending its own timeout. Now only the bytes before that ping count. The probe starts regardless of them, and a
+welcome with a later epoch ends the wait, since no upload explains why the client's own server has not announced an election.
+
+Serving misses from a standby before the election ends would halve the figure, but needs loads on a second connection, outside the ordering that I3 relies on. It was not built.
 
 ## After a full outage
 
@@ -45,5 +49,17 @@ try their preferred server about a second later.
 `tidemark bench restart-storm --clients 200 --objects 300000 --cache-entries 10000 --restarts 2 --warm-up 15s`, at 1x and a load
 average of 50: all clients served 3.3 and 3.5 s after the processes started, within 0.45 and 0.17 s of the first. After the
 first restart, the render p99 of successive 5 s periods was 3,700, 121 and 9 ms, and that of edits 4,500, 3,700 and 18. So latency
-was normal after 5 to 10 s, not after 3. The clients' return is no longer the cause. The backlog of conflicting writes on servers
-that still compile their code probably is, but that was not profiled.
+was normal after 5 to 10 s, not after 3. The clients' return is no longer the cause. Those figures came from 5 s periods on an overloaded host.
+
+`restart-storm` now reports when the first 2 s begin in which every half second has a p99 within 50 ms. Times are from the first client that serves.
+
+| Machine and load | Servers | Start until all serve, s | Renders normal, s | Edits normal, s |
+|---|---|---|---|---|
+| 32 quiet cores, 400 clients, 1x | Default | 2.26, 2.11, 2.21 | 1.35, 1.06, 1.23 | 1.35, 1.56, 1.73 |
+| 4 cores for all four JVMs, 50 clients, 0.25x | Default | 6.5, 5.1, 6.8 | 4.0, 3.7, 5.5 | 5.5, 5.2, 6.0 |
+| | C1 only | 3.1 | 1.1 | 1.6 |
+| | An ahead-of-time cache with profiles | 4.1, 3.8 | 3.5, 3.2 | 5.5, 4.2 |
+| | `Tier3DelayOn=1`, `Tier3DelayOff=0`, for less profiled code | 6.4, 5.6 | 5.3, 5.5 | 9.3, 7.5 |
+
+The cause is the compiler. On four cores, its threads took 1.1 to 1.9 cores throughout the recovery, as much as all of the servers' other threads. With spare cores the target is met, so nothing was changed:
+C1 alone would lower the peak throughput, and the cache mainly shortens the start.
