@@ -59,6 +59,20 @@ S3 has no locks, and a lease by the clock fails when its holder pauses.
 Our first rule took any change of the manifest for a live writer. With SeaweedFS and `backup` both killed, the next run was refused, presumably because the dead one's last write arrived late; now it takes two changes.
 In 10 rounds of 8 concurrent conditional writes, SeaweedFS 4.18 accepted exactly one each. That took 48 s, so the test has fewer.
 
+## Rates
+
+One run at 933850eb on 32 cores, with 9.2 GB outside the page cache, a key file, and the backup on the servers' disk. By `dd` that disk writes 704 MB/s over 17 GB, and about 420 after the first 10 GB.
+
+| Job | MB/s | Limit |
+|---|---|---|
+| Full backup | 447, against a target of 800 | Probably the disk, which had just taken the population; 2 to 5 cores |
+| Restore | 865 | |
+| Replay of 2 GB | 384, against a target of 500 | The disk wrote 396 MB/s; 1.4 cores |
+| An increment of 1.8 GB | 111 | One stream of pages; 1.7 cores. The benchmark's short history made it inexact |
+
+On four shared cores, compressing on four threads and not fetching a page beyond an increment's end together raised an exact increment from 106 to 118 MB/s of commits, process start included (one run each, of 1,008 and 756 MB).
+S3 was tested for correctness only. A following, encrypted backup to SeaweedFS, with a new base every 25 s and a retention of 100 s, passed 11 kills of itself, the servers and the store under 25,669 transfers: restores to the middle and the end had the cluster's data.
+
 ## Libraries
 
 The AWS SDK, without its Netty client, adds 11 MB to the distribution, Tink 5 MB with its dependencies, and zstd-jni 1 MB in its build for three platforms. No client artifact depends on them.
