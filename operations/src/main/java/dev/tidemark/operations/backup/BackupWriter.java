@@ -101,9 +101,11 @@ final class BackupWriter implements AutoCloseable {
   }
 
   private void copyBase() throws IOException {
-    // A chain that cannot continue must not cost a whole copy first.
-    addIncrements();
-    writer.deleteUnlistedFiles();
+    if (!writer.getManifest().bases().isEmpty()) {
+      // A chain that cannot continue must not cost a whole copy first.
+      addIncrements();
+      writer.deleteUnlistedFiles();
+    }
     nextBaseNanos = System.nanoTime() + BASE_RETRY_INTERVAL.toNanos();
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
