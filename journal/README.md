@@ -100,6 +100,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Importing the nodes of maps](importing-nodes.md)
 - [The server process and its launcher](server-process.md)
 - [Backup and export](backup.md)
+- [Backups of 1.5 TB, on another site](backup-storage.md)
 - [Backups that restore, and imports that are never half served](archive-integrity.md)
 - [ZODB on Tidemark](zodb.md)
 - [Blobs, undo, pack and copies for ZODB](zodb-features.md)
