@@ -34,3 +34,15 @@ parts was misleading: 16 parts end together, and the first line said 16 MiB/s fo
 
 **Kills.** Three servers ran `vandel` with its checker. `verify --state`, `export` and `import` were each killed and repeated, and a server was killed during the repetition. All finished,
 the export equalled its snapshot in all 120,393 objects, and the checker found no violation.
+
+**On 32 cores,** with three servers on one disk that reads 4.7 GB/s and writes 704 MB/s (420 after the first 10 GB), and cold data. One run each:
+
+| Job | Size | Rate | Limit |
+|---|---|---|---|
+| `verify` | 13.2 GB a server | 763 MB/s a server | The disk read 3.0 GB/s for the three |
+| `export` | 12.0 GB | 483 MB/s, and 684 for the first 8 GB | The disk's writes |
+| `import` | 12.0 GB | 240 MB/s | The disk wrote 570 to 650 MB/s for three logs and three stores; 2.3 cores were busy |
+| `verify` beside `vandel` at 1x | | 19 MB/s; the run was stopped after 200 s, without its latencies | Probably the throttle |
+
+The last rate is below the throttle's floor of 32 MiB/s. The scans were charged the index's estimate, which counts every patched object as the largest node, and the load patches many. They are now
+charged the bytes that they have read. That was not measured again.

@@ -110,11 +110,11 @@ public final class ExportPages {
   /** The caller checks the horizon afterwards. */
   static byte[] answerRequest(ObjectStore store, Request request, LongConsumer throttle) {
     OidBatch batch = OidBatch.selectBatch(store, request.firstOid(), request.endOid(), PAGE_BYTES);
-    throttle.accept(batch.sizeBytes());
     ExportPages page = new ExportPages(store, request.position().tid());
     for (long oid : store.scanDevice(batch.oids(), page::addScannedVersion)) {
       page.loadVersion(oid);
     }
+    throttle.accept(page.envelopeBytes);
     return page.encodeReply(batch.endOid());
   }
 

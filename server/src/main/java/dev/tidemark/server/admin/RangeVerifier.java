@@ -99,7 +99,13 @@ public final class RangeVerifier {
 
   /** The caller checks the horizon afterwards. */
   Result verifyRange(LongConsumer throttle) {
-    throttle.accept(batch.sizeBytes());
+    Result result = readRange();
+    // The batch's size would count every patched object as the largest node.
+    throttle.accept(storedBytes);
+    return result;
+  }
+
+  private Result readRange() {
     long[] oids = batch.oids();
     LongSet unscannedOids = new LongOpenHashSet(store.scanDevice(oids, this::checkScannedVersion));
     for (int index = 0; index < oids.length; index++) {
