@@ -48,6 +48,7 @@ class Deployment:
         self._settings = settings
         self._agent_options = agent_options or {}
         self.cluster_directory = directory / "cluster"
+        self.cache_directory = directory / "cache"
         self._port_reservation = _reserve_ports()
         self._peer_port_reservations = contextlib.ExitStack()
         self._first_port = self._port_reservation.getsockname()[1] + 1 - _PORT_COUNT
@@ -116,7 +117,7 @@ class Deployment:
 
     def start_agent(self) -> None:
         command = [LAUNCHER, "agent", "--servers", self.servers, "--socket", self.socket_path]
-        command += ["--cache-directory", str(self._directory / "cache"), "--cache-size", "1GiB"]
+        command += ["--cache-directory", str(self.cache_directory), "--cache-size", "1GiB"]
         for name, value in self._agent_options.items():
             command += ["--" + name.replace("_", "-"), value]
         self._agent = subprocess.Popen(command, stdout=subprocess.PIPE)
@@ -126,7 +127,7 @@ class Deployment:
 
     def clear_agent_cache(self) -> None:
         self.kill_agent()
-        shutil.rmtree(self._directory / "cache")
+        shutil.rmtree(self.cache_directory)
         self.start_agent()
 
     def restart_agent(self, signal_number: int = signal.SIGKILL) -> None:

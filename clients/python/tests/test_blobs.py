@@ -175,5 +175,19 @@ def test_group_may_use_the_socket_and_the_files(create_deployment):
             deployment.socket_path,
             root["blob"].committed(),
             database.storage.temporaryDirectory(),
+            deployment.socket_path + ".records",
+            deployment.cache_directory,
         )
-        assert [stat.S_IMODE(os.stat(path).st_mode) for path in paths] == [0o660, 0o440, 0o770]
+        modes = [stat.S_IMODE(os.stat(path).st_mode) for path in paths]
+        assert modes == [0o660, 0o440, 0o770, 0o440, 0o710]
+
+
+def test_agent_serves_without_a_usable_default_blob_directory(deployment):
+    deployment.kill_agent()
+    assert not list(deployment.cache_directory.parent.glob("cache?*"))
+    (blob_directory,) = deployment.cache_directory.glob("blobs-*")
+    shutil.rmtree(blob_directory)
+    blob_directory.touch()
+    deployment.start_agent()
+    with open_database(deployment) as database, database.transaction() as connection:
+        connection.root()["value"] = 1

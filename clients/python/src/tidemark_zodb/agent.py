@@ -49,7 +49,8 @@ _GREETING = b"TMAG\0\0\0\4"
     _SIZES,
     _PACK,
     _LOAD_REFERENCES,
-) = (bytes([code]) for code in range(23))
+    _PIN,
+) = (bytes([code]) for code in range(24))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 
 _COUNT = struct.Struct(">I")
@@ -120,7 +121,8 @@ class AgentConnection(Transport):
             raise
         self.database_id = uuid.UUID(bytes=greeting[8:24])
         self.cluster_id = uuid.UUID(bytes=greeting[24:40])
-        self.temporary_directory = os.fsdecode(greeting[40:])
+        self.agent_id: int = _TID.unpack_from(greeting, 40)[0]
+        self.temporary_directory = os.fsdecode(greeting[48:])
         # The files that the agent has for this connection's next commit.
         self.upload_indexes: dict[str, int] = {}
 
@@ -132,6 +134,9 @@ class AgentConnection(Transport):
         body = self._call(_BEGIN + fields + self._pack_tid_floor())
         self._tid_floor.record_tid(_TID.unpack_from(body, HISTORY_BYTES)[0])
         return body[:40], None if body[40] else _split_oids(body[41:])
+
+    def pin(self, snapshot: bytes) -> None:
+        self.send_notification(_PIN + snapshot)
 
     def release(self) -> None:
         self.send_notification(_RELEASE)
@@ -293,6 +298,10 @@ class AgentConnection(Transport):
 
 def get_snapshot_tid(snapshot: bytes) -> int:
     return int.from_bytes(snapshot[HISTORY_BYTES:], "big")
+
+
+def get_agent_id(snapshot: bytes) -> int:
+    return int.from_bytes(snapshot[16:24], "big", signed=True)
 
 
 def move_snapshot(snapshot: bytes, tid: int) -> bytes:

@@ -23,6 +23,9 @@ class ActiveBlobs:
     def __init__(self) -> None:
         self._oids: set[bytes] = set()
 
+    def is_empty(self) -> bool:
+        return not self._oids
+
     def add_oid(self, oid: bytes) -> None:
         self._oids.add(oid)
 

@@ -9,6 +9,10 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, TypeVar
 
+from ZODB.Connection import Connection
+
+_AFTER_COMPLETION = Connection.afterCompletion.__code__
+
 _Caller = TypeVar("_Caller")
 
 
@@ -25,6 +29,12 @@ def find_calling_frame(caller_type: type, method_name: str) -> FrameType | None:
 def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
     frame = find_calling_frame(caller_type, method_name)
     return None if frame is None else frame.f_locals["self"]
+
+
+def is_followed_by_begin() -> bool:
+    """Return whether the caller of ``afterCompletion`` starts the next transaction at once."""
+    frame = sys._getframe(2)
+    return frame.f_code is _AFTER_COMPLETION and not frame.f_locals["self"].explicit_transactions
 
 
 def list_callers_with(method_name: str, below: Callable[..., object]) -> list[Any]:

@@ -92,6 +92,16 @@ class ConnectionPool:
         else:
             connection.close()
 
+    def pin_snapshot(self, snapshot: bytes) -> bool:
+        """Return whether an idle connection has sent the request, which has no reply."""
+        connection = self._pop_connection()
+        if connection is None:
+            return False
+        connection.pin(snapshot)
+        is_sent = not connection.is_broken
+        self.return_connection(connection)
+        return is_sent
+
     def release_snapshots(self) -> None:
         """Unpin the snapshot of every idle connection, by closing all but one."""
         connection = self._pop_connection()

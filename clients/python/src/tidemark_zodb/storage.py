@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from typing import IO, Any
 
 from transaction.interfaces import TransientError
-from ZODB import interfaces
+from ZODB import DB, interfaces
 from ZODB.blob import BlobFile, is_blob_record
 from ZODB.Connection import Connection, TransactionMetaData
 from ZODB.POSException import (
@@ -28,14 +28,14 @@ from zope.interface import implementer
 
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
 from tidemark_zodb.blobs import ActiveBlobs, consume_file, load_blob_path
-from tidemark_zodb.callers import find_caller
+from tidemark_zodb.callers import find_caller, is_followed_by_begin
 from tidemark_zodb.commit import PendingCommit, resolve_commit
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
 from tidemark_zodb.iteration import CurrentRecords, Transaction, open_iterator
 from tidemark_zodb.metadata import encode_details
-from tidemark_zodb.mounts import record_mount
+from tidemark_zodb.mounts import is_newly_mounted, record_mount
 from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.packing import ReferenceFinder, pack_database
 from tidemark_zodb.pool import ConnectionPool, Endpoint
@@ -72,8 +72,8 @@ class TidemarkStorage:
     """A storage behind the ``tidemark agent`` at ``socket_path``.
 
     ZODB gives each of its connections an instance, which reads one snapshot per transaction. A
-    transaction starts with one request, which checks the agent's lease, takes the snapshot and
-    returns what changed before it. No thread delivers invalidations, so none can race a load.
+    transaction starts with at most one request, which checks the agent's lease, takes the snapshot
+    and returns what changed before it. No thread delivers invalidations, so none can race a load.
     The storage that the application constructs is thread-safe, and reads current revisions.
 
     ``timeout`` is how many seconds a call waits for an absent agent. With ``server_sync``, each
@@ -98,10 +98,12 @@ class TidemarkStorage:
         self._pack_gc = pack_gc
         self._pool = ConnectionPool(Endpoint(self.socket_path, timeout))
         self._snapshots = SnapshotTracker(self._pool, server_sync)
+        self._shared_records = self._snapshots.shared_records
         self._oids = OidAllocator(self._pool)
         self._wrapping = Wrapping()
         self._reads_snapshots = False
         self._is_explicit_begin = True
+        self._database: DB | None = None
         self._checks_pickles = False
         # The wrapper whose blob methods this instance's connection does not call.
         self._bypassed_blob_wrapper: object = None
@@ -141,6 +143,7 @@ class TidemarkStorage:
     def close(self) -> None:
         self._abort_commits()
         self._current_records.close()
+        self._shared_records.close()
         self._pool.close()
 
     release = close
@@ -155,6 +158,12 @@ class TidemarkStorage:
 
     def poll_invalidations(self) -> list[bytes] | None:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
+        if (
+            self._active_blobs.is_empty()
+            and not is_newly_mounted(self._pool, self._database)
+            and self._snapshots.keep_snapshot()
+        ):
+            return []
         self._reads_snapshots = True
         self._abort_commits()
         connection = find_caller(Connection, "newTransaction")
@@ -167,6 +176,7 @@ class TidemarkStorage:
             if connection._storage is self and not isinstance(owner, TidemarkStorage):
                 self._bypassed_blob_wrapper = owner
         if connection is not None:
+            self._database = connection.db()
             record_mount(self._pool, connection, self.isReadOnly())
             self._active_blobs.deactivate_blobs(connection)
         return self._snapshots.advance(self._is_explicit_begin, connection)
@@ -180,7 +190,8 @@ class TidemarkStorage:
 
     def afterCompletion(self) -> None:
         self._abort_commits()
-        self._pool.release_snapshots()
+        if not is_followed_by_begin():
+            self._snapshots.release_snapshot()
 
     # Reads.
 
@@ -213,7 +224,9 @@ class TidemarkStorage:
         return self._wrapping.applied.untransform(record), stale_class._p_serial
 
     def _load_record(self, oid: bytes) -> tuple[bytes, bytes]:
-        if oid == PROBE_OID and (probe_record := find_probe_record()) is not None:
+        if found := self._shared_records.find_record(oid):
+            record, serial = found
+        elif oid == PROBE_OID and (probe_record := find_probe_record()) is not None:
             record, serial = probe_record, z64
         elif self._reads_snapshots:
             stored_bytes, start_tid, _ = self._snapshots.load(oid)

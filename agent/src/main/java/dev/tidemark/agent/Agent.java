@@ -37,7 +37,8 @@ public final class Agent implements AutoCloseable {
   private final PackRuns packRuns;
   private final long agentId = new SecureRandom().nextLong();
   private final int maxConnections = computeMaxConnections();
-  private final RecentChanges recentChanges = new RecentChanges();
+  private final SharedRecords sharedRecords;
+  private final RecentChanges recentChanges;
   private final IssuedOids issuedOids;
   private final Map<WorkerSession, Worker> workers = new ConcurrentHashMap<>();
   private volatile AgentSocket listener;
@@ -47,9 +48,15 @@ public final class Agent implements AutoCloseable {
   /**
    * Listens on {@code socketPath}, and replaces a dead agent's socket.
    *
+   * @param sharedMemoryBytes limits the file of records that workers read without a request
    * @throws BindException if another agent is running there
    */
-  public Agent(TidemarkClient client, Path socketPath, WorkerAccess access, BlobCache blobCache)
+  public Agent(
+      TidemarkClient client,
+      Path socketPath,
+      WorkerAccess access,
+      BlobCache blobCache,
+      long sharedMemoryBytes)
       throws IOException {
     this.access = access;
     this.blobCache = blobCache;
@@ -58,6 +65,8 @@ public final class Agent implements AutoCloseable {
     this.socketPath = socketPath;
     issuedOids = new IssuedOids(client);
     listener = new AgentSocket(socketPath, access);
+    sharedRecords = new SharedRecords(client, socketPath, sharedMemoryBytes, agentId, access);
+    recentChanges = new RecentChanges(sharedRecords);
     recentChanges.follow(client);
   }
 
@@ -107,7 +116,13 @@ public final class Agent implements AutoCloseable {
     WorkerSnapshot snapshot = new WorkerSnapshot(client, recentChanges, agentId);
     WorkerSession session =
         new WorkerSession(
-            client, new WorkerChannel(socket), snapshot, issuedOids, blobCache, packRuns);
+            client,
+            new WorkerChannel(socket),
+            snapshot,
+            issuedOids,
+            blobCache,
+            packRuns,
+            sharedRecords);
     Thread thread =
         Thread.ofPlatform()
             .daemon()
@@ -154,7 +169,10 @@ public final class Agent implements AutoCloseable {
     }
     isClosed = true;
     try {
-      listener.close();
+      // Workers must stop reading the records before a successor can take the socket.
+      try (AgentSocket _ = listener) {
+        sharedRecords.close();
+      }
       drainWorkers();
     } finally {
       for (Worker worker : workers.values()) {

@@ -83,7 +83,7 @@ final class AgentSocket implements AutoCloseable {
     return socketKey != null && socketKey.equals(findFileKey(socketPath));
   }
 
-  private static @Nullable Object findFileKey(Path path) throws IOException {
+  static @Nullable Object findFileKey(Path path) throws IOException {
     try {
       return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     } catch (NoSuchFileException _) {

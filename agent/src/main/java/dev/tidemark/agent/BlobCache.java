@@ -22,12 +22,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps blobs as read-only files, which workers open by path. A file gets its name only when it is
  * complete and synced. The least recently requested ones are deleted first. Thread-safe.
  */
 public final class BlobCache {
+  private static final Logger LOG = LoggerFactory.getLogger(BlobCache.class);
+
   /** A worker may open a path long after its request, so these stay even above the capacity. */
   private static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
@@ -52,19 +56,49 @@ public final class BlobCache {
   private final Map<Path, CompletableFuture<Path>> downloads = new HashMap<>();
   private long chargedBytes;
 
-  /** Creates {@code directory}, or takes over its files. */
-  public BlobCache(Path directory, long capacityBytes, WorkerAccess access, InstantSource clock)
-      throws IOException {
+  private BlobCache(Path directory, long capacityBytes, WorkerAccess access, InstantSource clock) {
     this.directory = directory.toAbsolutePath().normalize();
     this.partialDirectory = this.directory.resolve("partial");
     this.capacityBytes = capacityBytes;
     this.access = access;
     this.clock = clock;
+  }
+
+  /** Creates {@code directory}, or takes over its files. */
+  public static BlobCache open(
+      Path directory, long capacityBytes, WorkerAccess access, InstantSource clock)
+      throws IOException {
+    BlobCache cache = new BlobCache(directory, capacityBytes, access, clock);
+    cache.openDirectory();
+    return cache;
+  }
+
+  /**
+   * Opens a subdirectory of the client's {@code cacheDirectory}. Each user has its own, so that an
+   * agent of another user leaves no obstacle. If it is unusable, only requests for blobs fail.
+   */
+  public static BlobCache openInCacheDirectory(
+      Path cacheDirectory, long capacityBytes, WorkerAccess access, InstantSource clock) {
+    Path directory = cacheDirectory.resolve("blobs-" + System.getProperty("user.name"));
+    BlobCache cache = new BlobCache(directory, capacityBytes, access, clock);
+    try {
+      cache.openDirectory();
+      access.permitTraversal(cacheDirectory);
+    } catch (IOException e) {
+      LOG.warn(
+          "Workers may be unable to use blobs in {}; set --blob-directory: {}",
+          directory,
+          e.toString());
+    }
+    return cache;
+  }
+
+  private void openDirectory() throws IOException {
     createDirectories();
     for (Path temporaryDirectory : List.of(partialDirectory, getTemporaryDirectory())) {
       deleteAbandonedFiles(temporaryDirectory);
     }
-    for (Path file : listFiles(this.directory)) {
+    for (Path file : listFiles(directory)) {
       if (file.toString().endsWith(SUFFIX)) {
         recordRequest(file, Files.size(file));
       }

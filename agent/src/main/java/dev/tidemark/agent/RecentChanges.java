@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest commits, from which each worker learns what changed between two of its snapshots. One
- * list serves all workers, so an idle one costs nothing. Thread-safe.
+ * list serves all workers, so an idle one costs nothing. Each event also reaches the {@link
+ * SharedRecords}. Thread-safe.
  */
 final class RecentChanges implements InvalidationListener {
   /** Past this many changes, dropping its objects costs a worker less than going through them. */
   private static final int MAX_OIDS = 200_000;
 
+  private final SharedRecords sharedRecords;
   private final Deque<Change> changes = new ArrayDeque<>();
   private int oidCount;
   private long generation;
@@ -26,22 +28,27 @@ final class RecentChanges implements InvalidationListener {
 
   private long lastTid;
 
+  RecentChanges(SharedRecords sharedRecords) {
+    this.sharedRecords = sharedRecords;
+  }
+
   /** Holds the monitor, so that no event is handled before the starting position is set. */
   synchronized void follow(TidemarkClient client) {
-    generation = client.getCacheGeneration();
-    floorTid = client.addListener(this);
-    lastTid = floorTid;
+    onReset(client.getCacheGeneration(), client.addListener(this));
+  }
+
+  /** Waits for the listener, which runs just behind the watermark, to reach {@code tid}. */
+  synchronized void awaitTid(long cacheGeneration, long tid) throws InterruptedException {
+    while (generation < cacheGeneration || (generation == cacheGeneration && lastTid < tid)) {
+      wait();
+    }
   }
 
   /**
    * Returns the commits in {@code (fromTid, toTid]} of one cache generation, or null if they are
-   * not all known. Waits for the listener, which runs just behind the watermark.
+   * not all known. Call {@link #awaitTid} first.
    */
-  synchronized @Nullable List<Change> findChanges(long cacheGeneration, long fromTid, long toTid)
-      throws InterruptedException {
-    while (generation < cacheGeneration || (generation == cacheGeneration && lastTid < toTid)) {
-      wait();
-    }
+  synchronized @Nullable List<Change> findChanges(long cacheGeneration, long fromTid, long toTid) {
     if (generation != cacheGeneration || fromTid < floorTid) {
       return null;
     }
@@ -59,6 +66,7 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onCommit(Change change) {
+    sharedRecords.invalidate(change);
     changes.add(change);
     oidCount += change.oids().length;
     while (oidCount > MAX_OIDS) {
@@ -70,6 +78,7 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onWatermark(long tid) {
+    sharedRecords.publishWatermark();
     lastTid = Math.max(lastTid, tid);
     notifyAll();
   }
@@ -81,6 +90,8 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onReset(long cacheGeneration, long resetTid) {
+    sharedRecords.reset(cacheGeneration, resetTid);
+    sharedRecords.publishWatermark();
     changes.clear();
     oidCount = 0;
     generation = cacheGeneration;

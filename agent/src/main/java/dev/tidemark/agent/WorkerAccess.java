@@ -1,14 +1,25 @@
 package dev.tidemark.agent;
 
+import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.GroupPrincipal;
 import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Who may use the agent's socket and blob files: its own user, and the members of a group. */
+/**
+ * Who may use the agent's socket, shared records and blob files: its own user, and the members of a
+ * group.
+ */
 public record WorkerAccess(@Nullable GroupPrincipal group) {
   /** Both permissions have the form {@code "rw-"}. Other users get none. */
   void setPermissions(Path path, String ownerPermissions, String groupPermissions)
@@ -20,5 +31,23 @@ public record WorkerAccess(@Nullable GroupPrincipal group) {
         path,
         PosixFilePermissions.fromString(
             ownerPermissions + (group == null ? "---" : groupPermissions) + "---"));
+  }
+
+  /** Lets the group reach the entries of {@code directory}, and grants it nothing else. */
+  void permitTraversal(Path directory) throws IOException {
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(directory, PosixFileAttributeView.class);
+    PosixFileAttributes attributes = view.readAttributes();
+    Set<PosixFilePermission> permissions = attributes.permissions();
+    boolean hasGroup = attributes.group().equals(group);
+    if (group == null || permissions.contains(hasGroup ? GROUP_EXECUTE : OTHERS_EXECUTE)) {
+      return;
+    }
+    if (!hasGroup) {
+      view.setGroup(group);
+      permissions.removeAll(Set.of(GROUP_READ, GROUP_WRITE));
+    }
+    permissions.add(GROUP_EXECUTE);
+    view.setPermissions(permissions);
   }
 }

@@ -65,7 +65,8 @@ final class WorkerSession implements AutoCloseable {
     HORIZON,
     SIZES,
     PACK,
-    LOAD_REFERENCES
+    LOAD_REFERENCES,
+    PIN
   }
 
   /** The requests that a restore makes repeatable, with a new snapshot. */
@@ -88,6 +89,7 @@ final class WorkerSession implements AutoCloseable {
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
   private final PackRuns packRuns;
+  private final SharedRecords sharedRecords;
   private final WorkerBlobs blobs;
   private final WorkerVote vote;
   private volatile boolean isCommitting;
@@ -99,12 +101,14 @@ final class WorkerSession implements AutoCloseable {
       WorkerSnapshot snapshot,
       IssuedOids issuedOids,
       BlobCache blobCache,
-      PackRuns packRuns) {
+      PackRuns packRuns,
+      SharedRecords sharedRecords) {
     this.client = client;
     this.channel = channel;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
     this.packRuns = packRuns;
+    this.sharedRecords = sharedRecords;
     this.blobs = new WorkerBlobs(client, blobCache);
     this.vote = new WorkerVote(client, snapshot, issuedOids, blobs);
   }
@@ -114,9 +118,9 @@ final class WorkerSession implements AutoCloseable {
     ClusterIdentity identity = client.getClusterIdentity();
     byte[] directory = encodePath(blobs.getTemporaryDirectory());
     ByteBuffer greeting =
-        createReply(Status.OK, 5 * Long.BYTES + directory.length).putLong(GREETING);
+        createReply(Status.OK, 6 * Long.BYTES + directory.length).putLong(GREETING);
     putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId());
-    channel.send(greeting.put(directory));
+    channel.send(greeting.putLong(snapshot.getAgentId()).put(directory));
     try {
       for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
@@ -126,6 +130,7 @@ final class WorkerSession implements AutoCloseable {
         ByteBuffer reply = executeAndReport(OPCODES[code]);
         isCommitting = vote.isHeld();
         if (reply != null) {
+          sharedRecords.publishWatermark();
           channel.send(reply);
         }
       }
@@ -188,7 +193,11 @@ final class WorkerSession implements AutoCloseable {
         snapshot.close();
         yield null;
       }
-      case LOAD -> load(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
+      case PIN -> {
+        pinSnapshot(SnapshotToken.read(channel.in));
+        yield null;
+      }
+      case LOAD -> loadAndShare(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
       case LOAD_AT ->
           loadAt(
               channel.in.readLong(),
@@ -359,7 +368,7 @@ final class WorkerSession implements AutoCloseable {
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     try (ReadTransaction transaction = beginAtOrBefore(tid)) {
       checkGeneration(pinned, transaction.getCacheGeneration());
-      return load(oid, transaction);
+      return createVersionReply(loadVersion(oid, transaction));
     }
   }
 
@@ -374,12 +383,24 @@ final class WorkerSession implements AutoCloseable {
     return reply.putInt(label.length).put(label).put(metadata);
   }
 
-  private static ByteBuffer load(long oid, ReadTransaction transaction) {
+  private ByteBuffer loadAndShare(long oid, ReadTransaction transaction) {
+    ObjectVersion version = loadVersion(oid, transaction);
+    byte[] data = version.data();
+    if (data != null) {
+      sharedRecords.addRecord(snapshot.createToken(transaction), oid, version.startTid(), data);
+    }
+    return createVersionReply(version);
+  }
+
+  private static ObjectVersion loadVersion(long oid, ReadTransaction transaction) {
     ObjectVersion version = isValidOid(oid) ? transaction.loadVersion(oid) : null;
     // The parts of blobs appear as objects that have never existed.
-    if (version == null || version.kind().isBlobPart()) {
-      version = new ObjectVersion(oid, 0, ObjectVersion.OPEN, null, new long[0], true);
-    }
+    return version == null || version.kind().isBlobPart()
+        ? new ObjectVersion(oid, 0, ObjectVersion.OPEN, null, new long[0], true)
+        : version;
+  }
+
+  private static ByteBuffer createVersionReply(ObjectVersion version) {
     byte[] data = version.data();
     ByteBuffer reply =
         createReply(Status.OK, 2 * Long.BYTES + 1 + (data == null ? 0 : data.length));
@@ -395,15 +416,28 @@ final class WorkerSession implements AutoCloseable {
     return client.beginAt(client.findEquivalentTid(Math.min(tid, client.getLastTid())));
   }
 
+  private void pinSnapshot(@Nullable SnapshotToken token) {
+    runWithoutReply(() -> resume(token));
+  }
+
   private void prefetch(long[] oids) {
+    runWithoutReply(
+        () -> {
+          try (ReadTransaction transaction = client.beginRead()) {
+            transaction.prefetch(Arrays.stream(oids).filter(WorkerSession::isValidOid).toArray());
+          }
+        });
+  }
+
+  private void runWithoutReply(Runnable action) {
     // Without a lease, beginRead would delay the worker's next request by unavailableTimeout.
     if (!client.getStatistics().serving()) {
       return;
     }
-    try (ReadTransaction transaction = client.beginRead()) {
-      transaction.prefetch(Arrays.stream(oids).filter(WorkerSession::isValidOid).toArray());
-    } catch (TidemarkException | IllegalStateException _) {
-      // A prefetch is a hint without a reply; the load that needs the object reports the error.
+    try {
+      action.run();
+    } catch (TidemarkException | IllegalArgumentException | IllegalStateException _) {
+      // The next load reports the error.
     }
   }
 

@@ -24,12 +24,18 @@ final class WorkerSnapshot implements AutoCloseable {
     this.agentId = agentId;
   }
 
-  /** Takes and pins a new snapshot. */
-  SnapshotToken advance(boolean latest) {
+  long getAgentId() {
+    return agentId;
+  }
+
+  /** Takes and pins a new snapshot, and waits until no shared record is older than it. */
+  SnapshotToken advance(boolean latest) throws InterruptedException {
     close();
     ReadTransaction transaction = latest ? client.beginLatest() : client.beginRead();
-    pin = new Pin(createToken(transaction), transaction);
-    return pin.token();
+    SnapshotToken token = createToken(transaction);
+    pin = new Pin(token, transaction);
+    recentChanges.awaitTid(token.generation(), token.tid());
+    return token;
   }
 
   /**
@@ -37,8 +43,7 @@ final class WorkerSnapshot implements AutoCloseable {
    * null if they are not all known.
    */
   long @Nullable [] findChangedOids(
-      @Nullable SnapshotToken from, SnapshotToken to, long ownCommitTid)
-      throws InterruptedException {
+      @Nullable SnapshotToken from, SnapshotToken to, long ownCommitTid) {
     if (from == null || !from.hasSameGeneration(to)) {
       return null;
     }
@@ -94,7 +99,7 @@ final class WorkerSnapshot implements AutoCloseable {
             + "; begin again");
   }
 
-  private SnapshotToken createToken(ReadTransaction transaction) {
+  SnapshotToken createToken(ReadTransaction transaction) {
     return new SnapshotToken(
         transaction.getClusterId(),
         agentId,

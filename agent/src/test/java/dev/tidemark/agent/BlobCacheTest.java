@@ -73,7 +73,7 @@ class BlobCacheTest {
   }
 
   private BlobCache openCache() throws IOException {
-    return new BlobCache(directory, 2L * CONTENT.length, new WorkerAccess(null), () -> now);
+    return BlobCache.open(directory, 2L * CONTENT.length, new WorkerAccess(null), () -> now);
   }
 
   private static Path requestFile(BlobCache cache, String name) throws IOException {

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.GroupPrincipal;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.time.InstantSource;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,8 @@ final class AgentCommand implements Callable<Integer> {
   @Option(
       names = "--blob-directory",
       paramLabel = "DIRECTORY",
-      description = "Where workers find the files of blobs. Default: the cache directory + .blobs.")
+      description =
+          "Where workers find the files of blobs. Default: blobs-USER in the cache directory.")
   private @Nullable Path blobDirectory;
 
   @Option(
@@ -78,6 +78,16 @@ final class AgentCommand implements Callable<Integer> {
       converter = Commands.SizeConverter.class,
       description = "The capacity of the blob directory. Default: 4GiB.")
   private long blobCacheSizeBytes;
+
+  @Option(
+      names = "--shared-memory-size",
+      paramLabel = "SIZE",
+      defaultValue = "256MiB",
+      converter = Commands.SizeConverter.class,
+      description =
+          "The size of the file beside the socket from which workers read recently loaded records."
+              + " Default: 256MiB.")
+  private long sharedMemoryBytes;
 
   @Override
   public Integer call() throws IOException {
@@ -90,7 +100,7 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheDirectory(cacheDirectory)
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
-        Agent agent = new Agent(client, socket, access, openBlobCache(access))) {
+        Agent agent = new Agent(client, socket, access, openBlobCache(access), sharedMemoryBytes)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
@@ -111,12 +121,10 @@ final class AgentCommand implements Callable<Integer> {
   }
 
   private BlobCache openBlobCache(WorkerAccess access) throws IOException {
-    Path defaultDirectory = Path.of(cacheDirectory.toAbsolutePath().normalize() + ".blobs");
-    return new BlobCache(
-        Objects.requireNonNullElse(blobDirectory, defaultDirectory),
-        blobCacheSizeBytes,
-        access,
-        InstantSource.system());
+    InstantSource clock = InstantSource.system();
+    return blobDirectory == null
+        ? BlobCache.openInCacheDirectory(cacheDirectory, blobCacheSizeBytes, access, clock)
+        : BlobCache.open(blobDirectory, blobCacheSizeBytes, access, clock);
   }
 
   /** Ends {@code serve}, and delays the exit until the client has checkpointed its cache. */

@@ -20,10 +20,14 @@ public final class ZodbRecords {
     return data.remaining() >= Integer.BYTES + Long.BYTES && data.getInt(data.position()) == PREFIX;
   }
 
+  /** Returns whether {@code data}, which has the header, is the record of a blob. */
+  public static boolean isBlob(ByteBuffer data) {
+    return data.getLong(data.position() + Integer.BYTES) == BLOB_MARK;
+  }
+
   /** Returns a copy of {@code data}, which has the header, that takes the serial of its commit. */
   public static byte[] clearSerial(byte[] data) {
     ByteBuffer record = ByteBuffer.wrap(data.clone());
-    boolean isBlob = record.getLong(Integer.BYTES) == BLOB_MARK;
-    return record.putLong(Integer.BYTES + (isBlob ? Long.BYTES : 0), COMMIT_SERIAL).array();
+    return record.putLong(Integer.BYTES + (isBlob(record) ? Long.BYTES : 0), COMMIT_SERIAL).array();
   }
 }
