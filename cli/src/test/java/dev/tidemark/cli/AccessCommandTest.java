@@ -152,6 +152,29 @@ class AccessCommandTest {
   }
 
   @Test
+  void aLimitedNameDeletesInBulkButStoresNoPosition() throws IOException {
+    Path certificates = issueCertificate("moderator", Role.WRITE);
+    grantComments("moderator");
+    owner.insertText(owner.comments, "unsolicited");
+    owner.insertText(owner.articles, "unsolicited");
+    owner.database.subscribe("existing", Text.class, _ -> {}).close();
+    try (Application service = new Application(certificates, cluster.getServers())) {
+      assertThatThrownBy(() -> service.comments.updateAll("trim", text -> text))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContainingAll("updateAll stores its position", "'moderator'");
+      assertThatThrownBy(() -> service.database.subscribe("existing", Text.class, _ -> {}))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContainingAll("subscription stores its position", "changesSince");
+      try (ObjectSnapshot snapshot = service.database.beginAt(service.client.getLastTid())) {
+        assertThat(service.comments.select(snapshot, BY_WORD).equalTo("unsolicited").deleteAll())
+            .isEqualTo(1);
+        assertPermissionDenied(
+            service.articles.select(snapshot, BY_WORD).equalTo("unsolicited")::deleteAll);
+      }
+    }
+  }
+
+  @Test
   void aGrantCannotBeBypassedOrExtended() throws IOException {
     Ref<Text> article = owner.insertText(owner.articles, "article");
     Ref<Text> comment = owner.insertText(owner.comments, "comment");

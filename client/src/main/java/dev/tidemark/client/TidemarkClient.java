@@ -96,7 +96,11 @@ public interface TidemarkClient extends AutoCloseable {
         });
   }
 
-  /** Runs {@code body} in a read-only transaction, with the retries of {@code run}. */
+  /**
+   * Runs {@code body} in a read-only transaction, with the retries of {@code run}. Inside a {@code
+   * run} of this client and thread that has not ended, it passes that transaction, with its writes.
+   * {@link #beginRead} gives a separate snapshot there.
+   */
   <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body);
 
   /** Like {@link #read(TransactionFunction)}, for a block lambda without a result. */

@@ -1,7 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.MapReader;
-import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.Priority;
 import dev.tidemark.objects.Index.Kind;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
@@ -103,7 +101,7 @@ final class BulkLoad<T> {
     long dataBytes = 0;
     for (;
         valueCount < candidates.size()
-            && dataBytes + getEntryBytes(transaction) < BatchWorkers.TARGET_COMMIT_BYTES;
+            && dataBytes + transaction.getEntryBytes() < BatchWorkers.TARGET_COMMIT_BYTES;
         valueCount++) {
       Candidate candidate = candidates.get(valueCount);
       T value = batch.values().get(valueCount);
@@ -120,7 +118,7 @@ final class BulkLoad<T> {
         throw describeFailure(batch.firstIndex() + valueCount, e);
       }
     }
-    return new Result(valueCount, createdCount, dataBytes + getEntryBytes(transaction));
+    return new Result(valueCount, createdCount, dataBytes + transaction.getEntryBytes());
   }
 
   /** Looks up the unique keys of as many of {@code values} as a transaction can hold, together. */
@@ -195,13 +193,5 @@ final class BulkLoad<T> {
     return cause instanceof SchemaException
         ? new SchemaException(message, cause)
         : new IllegalArgumentException(message, cause);
-  }
-
-  private static long getEntryBytes(ObjectTransaction transaction) {
-    long sizeBytes = 0;
-    for (MapReader map : transaction.maps.values()) {
-      sizeBytes += ((MapWriter) map).getWriteBytes();
-    }
-    return sizeBytes;
   }
 }

@@ -143,17 +143,23 @@ final class CollectionVersion {
         snapshot.openMap(counts.getHandle()));
   }
 
-  /** Returns the number of members, from their count if that is complete. */
-  long countMembers(ObjectSnapshot snapshot) {
+  /** Returns the map of members, or throws if it may lack some. */
+  MemberMap getCompleteMembers() {
     if (!isProtected || !stored.previousMembers().isEmpty()) {
       throw new IncompleteIndexException(
           "The collection %s was written by release 0.2 or 0.3, or copied at the byte level, and its rebuild has not listed all members. Call rebuildIndexes"
               .formatted(stored.name()));
     }
+    return stored.getMemberMap();
+  }
+
+  /** Returns the number of members, from their count if that is complete. */
+  long countMembers(ObjectSnapshot snapshot) {
+    MemberMap members = getCompleteMembers();
     StoredIndex count = findCompleteCounts(StoredCollection.MEMBER_COUNT_NAME);
     return count != null
         ? CountMap.readTotal(snapshot.openMap(count.getHandle()))
-        : CountMap.scanTotal(snapshot.openMap(stored.getMemberMap().getHandle()));
+        : CountMap.scanTotal(snapshot.openMap(members.getHandle()));
   }
 
   /** Throws unless this process can maintain every index. */

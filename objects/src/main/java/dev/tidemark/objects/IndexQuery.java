@@ -26,11 +26,13 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -486,6 +488,60 @@ public final class IndexQuery<T, K, V> {
     return this;
   }
 
+  /**
+   * Deletes the members that this query selects, in short parallel transactions of batch priority,
+   * and returns their number. Each evaluates the query again, so the query's own snapshot may be
+   * closed. After a failure, call it again from any process.
+   *
+   * {@snippet :
+   * long count = database.read(tx -> articles.select(tx, BY_SECTION).equalTo("old")).deleteAll();
+   * }
+   *
+   * @throws IllegalStateException if the query has a limit or a position, or is from a transaction
+   *     that can write
+   */
+  public long deleteAll() {
+    return deleteMembers(null);
+  }
+
+  /**
+   * Also calls {@code listener}, at most once a second and at the end. If that throws, it stops.
+   */
+  public long deleteAll(Consumer<JobProgress> listener) {
+    return deleteMembers(Objects.requireNonNull(listener, "listener"));
+  }
+
+  /** Returns this query's conditions and order in {@code other}, without its fetches. */
+  IndexQuery<T, K, V> copyToSnapshot(ObjectSnapshot other) {
+    CollectionVersion current = owner.readCollection(other);
+    selection.visitIntervals(
+        (map, _) -> {
+          if (current.indexes.stream()
+              .noneMatch(each -> current.isComplete(each) && each.getHandle().equals(map))) {
+            throw new IncompleteIndexException(
+                "An index of the collection %s was dropped or rebuilt after this query of %s was selected. Select it again"
+                    .formatted(current.stored.name(), index.name));
+          }
+        });
+    IndexQuery<T, K, V> copy = new IndexQuery<>(other, owner, current, index, stored, selection);
+    copy.condition = condition;
+    copy.descending = descending;
+    return copy;
+  }
+
+  private long deleteMembers(@Nullable Consumer<JobProgress> listener) {
+    if (snapshot instanceof ObjectTransaction) {
+      throw new IllegalStateException(
+          "deleteAll commits transactions of its own, so its query must be from read, outside any run. To delete within this transaction, call delete for each result");
+    }
+    if (limit != Integer.MAX_VALUE || hasPosition()) {
+      throw new IllegalStateException(
+          "deleteAll needs a query without limit and after, because a repeated call would delete other members. Use a bound on the key or the sort value");
+    }
+    return new BulkDelete<>(snapshot.database, this)
+        .deleteMembers(BatchWorkers.createForThisProcess(), listener);
+  }
+
   Optional<Member<T>> findMember(K key) {
     checkUnique();
     TreeEntry entry = snapshot.openMap(stored.getHandle()).findEntry(encodeKey(key), 1);
@@ -663,7 +719,7 @@ public final class IndexQuery<T, K, V> {
         collection.createEvaluator(member.oid(), data));
   }
 
-  private long readOid(TreeEntry entry) {
+  long readOid(TreeEntry entry) {
     return MemberEntries.readMemberOid(index.definition, entry);
   }
 

@@ -10,6 +10,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -89,6 +92,48 @@ public final class IndexedCollection<T> {
     }
     return new BulkLoad<>(database, this, uniqueIndex)
         .insertValues(values.iterator(), BatchWorkers.createForThisProcess());
+  }
+
+  /**
+   * Replaces every member with the result of {@code function}, in short parallel transactions of
+   * batch priority, and returns the number that the job has changed. A result that equals the
+   * member is not written. Call it outside any transaction.
+   *
+   * <p>The database stores the progress under {@code jobName}. After any failure, a call from any
+   * process resumes the job, and a finished one does nothing. One result is saved for each member
+   * that existed when the job began, and at most one for a later member. <b>{@code function} runs
+   * on several threads, and again for a member whose transaction is repeated.</b>
+   *
+   * @throws MemberUpdateException if {@code function} throws, or its result cannot be stored
+   */
+  public long updateAll(String jobName, UnaryOperator<T> function) {
+    return new BulkUpdate<T>(database, this, jobName, (_, value) -> function.apply(value))
+        .updateMembers(BatchWorkers.createForThisProcess(), null);
+  }
+
+  /**
+   * Also calls {@code listener}, at most once a second and at the end. If that throws, it stops.
+   */
+  public long updateAll(String jobName, UnaryOperator<T> function, Consumer<JobProgress> listener) {
+    return updateAll(jobName, (_, value) -> function.apply(value), listener);
+  }
+
+  /** Also passes {@code function} the member's snapshot, to follow references. */
+  public long updateAll(
+      String jobName, BiFunction<ObjectSnapshot, T, T> function, Consumer<JobProgress> listener) {
+    return new BulkUpdate<>(database, this, jobName, function)
+        .updateMembers(BatchWorkers.createForThisProcess(), Objects.requireNonNull(listener));
+  }
+
+  /**
+   * Deletes the stored progress of a job, so that its name starts a new one, and returns false if
+   * there is none. A running call of it throws a {@link
+   * java.util.concurrent.CancellationException}. The members keep their values.
+   */
+  public boolean deleteJob(String jobName) {
+    database.getClient().beginLatest().close();
+    return database.run(
+        transaction -> BulkUpdate.deleteJob(transaction, definitions.oid(), jobName));
   }
 
   /**
@@ -283,7 +328,7 @@ public final class IndexedCollection<T> {
             admin.openLifecycle(transaction).startRebuild(Set.of(), declarations, getTypeNames()));
   }
 
-  private CollectionVersion readCollection(ObjectSnapshot snapshot) {
+  CollectionVersion readCollection(ObjectSnapshot snapshot) {
     if (snapshot.database != database) {
       throw new IllegalArgumentException(
           "The collection %s was opened on another ObjectDatabase than this transaction's"

@@ -30,6 +30,16 @@ record MemberMap(Ref<?> root) {
         .toArray();
   }
 
+  /** Returns the OID after the highest member's, or 0 if there is none. */
+  long findEndOid(ObjectSnapshot snapshot) {
+    TreeEntry last =
+        snapshot
+            .openMap(getHandle())
+            .openCursor(KeyInterval.ALL, true, new FetchHint(1, 0))
+            .readNext();
+    return last == null ? 0 : last.referencedOids()[0] + 1;
+  }
+
   void addMember(ObjectTransaction transaction, long oid) {
     TreeEntry entry = new TreeEntry(encodeKey(oid), Encoded.NO_DATA, new long[] {oid});
     transaction.writeProtectedMap(getHandle(), map -> map.put(entry));

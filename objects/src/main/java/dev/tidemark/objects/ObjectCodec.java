@@ -35,6 +35,7 @@ final class ObjectCodec {
           PersistentCounter.Cell.class,
           PersistentBlob.Manifest.class,
           StoredCollection.class,
+          TaskDirectory.class,
           Node.class);
 
   /** See {@link ObjectDatabase#assumeDeclaredTypes}. */

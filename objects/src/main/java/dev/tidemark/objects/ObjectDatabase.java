@@ -7,6 +7,7 @@ import dev.tidemark.client.UndoRefusedException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -136,14 +137,62 @@ public final class ObjectDatabase {
     run(body);
   }
 
-  /** Runs {@code body} on a read-only snapshot, with the retries of {@code run}. */
+  /** Like {@link #run(Body)}, with the commit {@code tid}, which another process may have made. */
+  public <R extends @Nullable Object> R runAtLeast(long tid, Body<ObjectTransaction, R> body) {
+    client.beginAtLeast(tid).close();
+    return run(body);
+  }
+
+  /** Like {@link #runAtLeast(long, Body)}, for a block lambda without a result. */
+  public void runAtLeast(long tid, Action<ObjectTransaction> body) {
+    client.beginAtLeast(tid).close();
+    run(body);
+  }
+
+  /**
+   * Runs {@code body} on a read-only snapshot, with the retries of {@code run}. Inside a {@code
+   * run} of this client and thread, it reads that transaction, with its writes.
+   */
   public <R extends @Nullable Object> R read(Body<ObjectSnapshot, R> body) {
-    return client.read(transaction -> body.apply(new ObjectSnapshot(this, transaction)));
+    return client.read(
+        transaction ->
+            body.apply(
+                transaction instanceof Transaction outer
+                    ? wrap(outer)
+                    : new ObjectSnapshot(this, transaction)));
   }
 
   /** Like {@link #read(Body)}, for a block lambda without a result. */
   public void read(Action<ObjectSnapshot> body) {
     read(
+        snapshot -> {
+          body.accept(snapshot);
+          return true;
+        });
+  }
+
+  /**
+   * Like {@link #read(Body)}, with the commit {@code tid}, which another process may have made.
+   *
+   * @throws IllegalStateException inside a {@code run} whose snapshot is older
+   */
+  public <R extends @Nullable Object> R readAtLeast(long tid, Body<ObjectSnapshot, R> body) {
+    client.beginAtLeast(tid).close();
+    return read(
+        snapshot -> {
+          if (snapshot instanceof ObjectTransaction && snapshot.getSnapshotTid() < tid) {
+            throw new IllegalStateException(
+                "readAtLeast was called with the TID %s inside a run whose snapshot is %s. Start that with runAtLeast"
+                    .formatted(tid, snapshot.getSnapshotTid()));
+          }
+          return body.apply(snapshot);
+        });
+  }
+
+  /** Like {@link #readAtLeast(long, Body)}, for a block lambda without a result. */
+  public void readAtLeast(long tid, Action<ObjectSnapshot> body) {
+    readAtLeast(
+        tid,
         snapshot -> {
           body.accept(snapshot);
           return true;
@@ -210,8 +259,7 @@ public final class ObjectDatabase {
     client.beginLatest().close(); // Other processes may have made the commits.
     return run(
         transaction -> {
-          transaction.unwrap().setLabel("undo");
-          transaction.undoCommits(tids);
+          transaction.setLabel("undo").undoCommits(tids);
           return transaction.commit();
         });
   }
@@ -272,5 +320,33 @@ public final class ObjectDatabase {
     TypeFilter filter = codec.createFilter(type);
     ObjectSnapshot snapshot = new ObjectSnapshot(this, position.beginCheckedRead(client));
     return new ChangeFeed<>(snapshot, position.tid(), type, filter);
+  }
+
+  /**
+   * Passes the changes of objects of {@code type} to {@code handler}, at least once, until the
+   * result is closed. The database stores the position under {@code name}; a new name starts at the
+   * latest commit. Any number of processes may use one name, and one of them delivers at a time.
+   * Call it outside any transaction.
+   *
+   * @throws SchemaException if {@code name} was subscribed with another type
+   */
+  public <T> Subscription subscribe(String name, Class<T> type, Subscription.Handler<T> handler) {
+    return new Subscription(
+        this, name, type, Objects.requireNonNull(handler, "handler"), Subscription.TICK_INTERVAL);
+  }
+
+  /**
+   * Makes the subscription {@code name} continue after {@code position}, also while it runs in any
+   * process, or before its first start. Pass the {@link ScanPosition#toFeedPosition} of the scan
+   * from which its target was built.
+   */
+  public void resetSubscription(String name, FeedPosition position) {
+    StoredSubscription.resetPosition(this, name, position);
+  }
+
+  /** Deletes a stored position and ends its subscribers. Returns false if there is none. */
+  public boolean deleteSubscription(String name) {
+    client.beginLatest().close();
+    return run(transaction -> StoredSubscription.deleteRecord(transaction, name));
   }
 }

@@ -123,6 +123,27 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
         : Optional.empty();
   }
 
+  /**
+   * Returns the TID of the commit that last wrote the object. Put it into a form or an {@code
+   * ETag}, and pass it to {@link ObjectTransaction#setIfCurrent} in a later request.
+   *
+   * @throws ObjectNotFoundException if it does not exist
+   * @throws IllegalStateException if this transaction has written it
+   */
+  public long getVersion(Ref<?> reference) {
+    long oid = reference.oid();
+    long startTid = transaction.getStartTid(oid);
+    if (startTid == ObjectVersion.UNCOMMITTED) {
+      throw new IllegalStateException(
+          "This transaction has written object %s, so its version will be the TID that commit returns and afterCommit receives"
+              .formatted(oid));
+    }
+    if (!transaction.exists(oid)) {
+      throw new ObjectNotFoundException(oid, getSnapshotTid());
+    }
+    return startTid;
+  }
+
   /** Returns the objects in the order of {@code references}. All misses share one round trip. */
   @SuppressWarnings("unchecked")
   public <T> List<T> getAll(Collection<Ref<T>> references) {

@@ -1,11 +1,17 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ConflictException;
+import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.Isolation;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoSummary;
 import dev.tidemark.objects.codec.Encoded;
@@ -37,6 +43,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
   private int writeCount;
+  private long objectBytes;
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
@@ -117,6 +124,16 @@ public final class ObjectTransaction extends ObjectSnapshot {
     }
   }
 
+  /**
+   * Like {@link #set}, if the object still has {@code version}; see {@link #checkCurrent(Ref,
+   * long)}.
+   */
+  public <T> ObjectTransaction setIfCurrent(Ref<T> reference, long version, T value) {
+    try (var _ = enterCall()) {
+      return checkCurrent(reference, version).set(reference, value);
+    }
+  }
+
   /** Replaces an object with the result of {@code change}, and returns that result. */
   public <T> T update(Ref<T> reference, UnaryOperator<T> change) {
     try (var _ = enterCall()) {
@@ -149,17 +166,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
                 findWriterOfDamaged(oid, refusal), ObjectWriter.UNPROTECTING));
         return this;
       }
-      deleteAt(
-          oid,
-          ObjectHeader.isCollection(previous)
-              ? ObjectWriter.UNPROTECTING
-              : MemberWriter.createForObject(this, previous));
-      byte[] data = previous.data();
-      if (cached != null) {
-        fieldLossCheck.recordRemoval(cached);
-      } else if (data != null) {
-        fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
-      }
+      deleteVersion(previous, cached);
       return this;
     }
   }
@@ -175,6 +182,62 @@ public final class ObjectTransaction extends ObjectSnapshot {
   /** Makes the commit conflict if the object changed after the snapshot. */
   public ObjectTransaction checkCurrent(Ref<?> reference) {
     transaction.checkCurrent(reference.oid());
+    return this;
+  }
+
+  /**
+   * Checks that the object still has {@code version}, which {@link #getVersion} returned in any
+   * process, and makes the commit conflict if it changes after the snapshot.
+   *
+   * @throws StaleVersionException if it has another version or is deleted. {@code run} never
+   *     retries that, and the transaction stays usable
+   * @throws ConflictException if {@code version} is newer than this snapshot. The next transaction
+   *     includes it, so {@code run} retries
+   */
+  public ObjectTransaction checkCurrent(Ref<?> reference, long version) {
+    try (var _ = enterCall()) {
+      long oid = reference.oid();
+      if (version > getSnapshotTid() && catchUpTo(version)) {
+        throw new ConflictException(getSnapshotTid(), new long[] {oid}, new long[] {version});
+      }
+      ObjectVersion current = transaction.loadVersion(oid);
+      if (current.startTid() == ObjectVersion.UNCOMMITTED) {
+        try (ReadTransaction committed = beginSeparateRead(database.getClient(), transaction)) {
+          current = committed.loadVersion(oid);
+        }
+      }
+      if (!current.exists() || current.startTid() != version) {
+        throw new StaleVersionException(
+            new ConflictException(
+                getSnapshotTid(), new long[] {oid}, new long[] {current.startTid()}),
+            oid,
+            version);
+      }
+      return checkCurrent(reference);
+    }
+  }
+
+  /** Sets a short description, which history records with the commit. */
+  public ObjectTransaction setLabel(String label) {
+    transaction.setLabel(label);
+    return this;
+  }
+
+  /** Sets up to 256 KiB of the application's own bytes, which history records with the commit. */
+  public ObjectTransaction setMetadata(byte[] metadata) {
+    transaction.setMetadata(metadata);
+    return this;
+  }
+
+  /** Sets the isolation; it also covers the reads already made. */
+  public ObjectTransaction setIsolation(Isolation isolation) {
+    transaction.setIsolation(isolation);
+    return this;
+  }
+
+  /** Sets how the commit competes with others. The default is the client's. */
+  public ObjectTransaction setPriority(Priority priority) {
+    transaction.setPriority(priority);
     return this;
   }
 
@@ -257,6 +320,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     writer.runWrite(
         this, value, encoded.data(), () -> transaction.create(oid, encoded.data(), references));
     writeCount++;
+    objectBytes += encoded.data().length;
   }
 
   void storeAt(long oid, Object value, @Nullable Decoded previous, ObjectWriter writer) {
@@ -266,6 +330,37 @@ public final class ObjectTransaction extends ObjectSnapshot {
     writer.runWrite(
         this, value, encoded.data(), () -> transaction.store(oid, encoded.data(), references));
     writeCount++;
+    objectBytes += encoded.data().length;
+  }
+
+  /** Deletes {@code previous}, whose decoded form is {@code cached} unless that is null. */
+  void deleteVersion(ObjectVersion previous, @Nullable Decoded cached) {
+    long oid = previous.oid();
+    deleteAt(
+        oid,
+        ObjectHeader.isCollection(previous)
+            ? ObjectWriter.UNPROTECTING
+            : MemberWriter.createForObject(this, previous));
+    byte[] data = previous.data();
+    if (cached != null) {
+      fieldLossCheck.recordRemoval(cached);
+    } else if (data != null) {
+      fieldLossCheck.recordUnreadRemoval(() -> database.codec.decodeObject(oid, data));
+    }
+  }
+
+  /** Returns the size of the written map entries. */
+  long getEntryBytes() {
+    long sizeBytes = 0;
+    for (MapReader map : maps.values()) {
+      sizeBytes += ((MapWriter) map).getWriteBytes();
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the size of the written objects and map entries. */
+  long getWriteBytes() {
+    return objectBytes + getEntryBytes();
   }
 
   void deleteAt(long oid, ObjectWriter writer) {
@@ -292,6 +387,16 @@ public final class ObjectTransaction extends ObjectSnapshot {
     } catch (RuntimeException | Error e) {
       transaction.doom(e);
       throw e;
+    }
+  }
+
+  /** Makes later snapshots include {@code tid}, or returns false if this history lacks it. */
+  private boolean catchUpTo(long tid) {
+    try {
+      database.getClient().beginAtLeast(tid).close();
+      return true;
+    } catch (IllegalArgumentException | HistoryDivergedException _) {
+      return false;
     }
   }
 

@@ -110,6 +110,9 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body) {
+    if (runningAttempt.isBound() && runningAttempt.get().isUndecided()) {
+      return body.apply(runningAttempt.get());
+    }
     return new TransactionRunner(core, options.retryTimeout()).read(this::beginRead, body);
   }
 

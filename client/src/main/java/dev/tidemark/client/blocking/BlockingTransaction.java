@@ -342,6 +342,11 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
     }
   }
 
+  /** Returns whether it has neither committed, failed to, nor been aborted. */
+  boolean isUndecided() {
+    return !saved && !aborted && commitFailure == null;
+  }
+
   boolean isSaved() {
     return saved;
   }

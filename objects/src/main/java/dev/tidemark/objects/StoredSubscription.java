@@ -1,0 +1,158 @@
+package dev.tidemark.objects;
+
+import dev.tidemark.client.HistoryDivergedException;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that all processes with one {@link Subscription} share.
+ *
+ * @param typeNames the stored names of the subscribed type; empty until the first subscriber
+ * @param position every change up to it has been handled
+ * @param clusterId the cluster in which {@code position} was chosen. A restore returns this record
+ *     to a valid position, although the handler may have seen commits that it abandoned
+ * @param generation rises when a process other than the owner moves {@code position}
+ * @param renewalCount rises with every write by an owner
+ * @param ownerId the {@link Subscription} that delivers, or null
+ */
+@StoredType(name = "tidemark.Subscription")
+record StoredSubscription(
+    Set<String> typeNames,
+    Position position,
+    UUID clusterId,
+    long generation,
+    long renewalCount,
+    @Nullable UUID ownerId) {
+  /** The stored form of a {@link FeedPosition}, whose own stored name an application may use. */
+  @StoredType(name = "tidemark.SubscriptionPosition")
+  record Position(long tid, @Nullable UUID epochId) {
+    static Position fromFeed(FeedPosition position) {
+      return new Position(position.tid(), position.epochId());
+    }
+
+    FeedPosition toFeed() {
+      return new FeedPosition(tid, epochId);
+    }
+  }
+
+  /** Returns the record {@code name}, after creating it at the latest commit if it is absent. */
+  static Ref<StoredSubscription> openRecord(ObjectDatabase database, String name, Class<?> type) {
+    Set<String> typeNames =
+        TypeIdentity.getInstance(type).streamNames().collect(Collectors.toSet());
+    return writeRecord(
+        database,
+        name,
+        (_, stored) -> {
+          if (!stored.typeNames.isEmpty() && Collections.disjoint(stored.typeNames, typeNames)) {
+            throw new SchemaException(
+                "The subscription %s delivers the type %s, not %s. Choose another name, or call deleteSubscription"
+                    .formatted(name, stored.typeNames, type.getName()));
+          }
+          return new StoredSubscription(
+              typeNames,
+              stored.position,
+              stored.clusterId,
+              stored.generation,
+              stored.renewalCount,
+              stored.ownerId);
+        });
+  }
+
+  static void resetPosition(ObjectDatabase database, String name, FeedPosition position) {
+    writeRecord(
+        database,
+        name,
+        (transaction, stored) -> {
+          FeedPosition located = FeedPosition.locateTid(transaction.unwrap(), position.tid());
+          if (position.epochId() != null && !position.equals(located)) {
+            throw position.createDivergedError();
+          }
+          if (position.tid() > transaction.getSnapshotTid()) {
+            throw new IllegalArgumentException(
+                "position has the TID %s, above the last one, %s"
+                    .formatted(position.tid(), transaction.getSnapshotTid()));
+          }
+          return new StoredSubscription(
+              stored.typeNames,
+              Position.fromFeed(located),
+              transaction.unwrap().getClusterId(),
+              stored.generation + 1,
+              stored.renewalCount,
+              stored.ownerId);
+        });
+  }
+
+  /** Returns false if there is no record {@code name}. */
+  static boolean deleteRecord(ObjectTransaction transaction, String name) {
+    Optional<Ref<StoredSubscription>> stored =
+        TaskDirectory.findDirectory(transaction)
+            .flatMap(tasks -> tasks.subscriptions().remove(transaction, name));
+    stored.ifPresent(transaction::delete);
+    return stored.isPresent();
+  }
+
+  StoredSubscription withOwner(@Nullable UUID newOwnerId, Position newPosition) {
+    return new StoredSubscription(
+        typeNames, newPosition, clusterId, generation, renewalCount + 1, newOwnerId);
+  }
+
+  /** Makes the owner deliver the changes after {@code earlier} again. */
+  StoredSubscription rewindTo(Position earlier) {
+    return new StoredSubscription(
+        typeNames,
+        earlier.tid() < position.tid() ? earlier : position,
+        clusterId,
+        generation + 1,
+        renewalCount,
+        ownerId);
+  }
+
+  /** Throws unless {@code snapshot} is of the cluster in which the position was chosen. */
+  void checkCluster(ObjectSnapshot snapshot) {
+    if (!clusterId.equals(snapshot.unwrap().getClusterId())) {
+      throw new HistoryDivergedException(
+          "The subscription's position is from before a restore, a recovery or an import, so its handler may have seen commits that the database lacks");
+    }
+  }
+
+  private interface Change {
+    StoredSubscription apply(ObjectTransaction transaction, StoredSubscription stored);
+  }
+
+  /** It writes even an equal record, so that a certificate that may not do so fails here. */
+  private static Ref<StoredSubscription> writeRecord(
+      ObjectDatabase database, String name, Change change) {
+    TaskDirectory.checkName("name", name);
+    return TaskDirectory.explainDenial(
+        "A subscription",
+        "call changesSince and store the position in a member of your collection",
+        () -> {
+          var subscriptions = TaskDirectory.openDirectory(database).subscriptions();
+          return database.run(
+              transaction -> {
+                Ref<StoredSubscription> reference =
+                    subscriptions.get(transaction, name).orElse(null);
+                if (reference == null) {
+                  reference = transaction.create(createAtSnapshot(transaction));
+                  subscriptions.put(transaction, name, reference);
+                }
+                transaction.update(reference, stored -> change.apply(transaction, stored));
+                return reference;
+              });
+        });
+  }
+
+  private static StoredSubscription createAtSnapshot(ObjectSnapshot snapshot) {
+    return new StoredSubscription(
+        Set.of(),
+        Position.fromFeed(FeedPosition.locateTid(snapshot.unwrap(), snapshot.getSnapshotTid())),
+        snapshot.unwrap().getClusterId(),
+        0,
+        0,
+        null);
+  }
+}
