@@ -15,22 +15,19 @@ final class CpuBudget {
   private static final int CARRIER_COUNT =
       Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT);
 
-  private static final Permit[] SPIN_PERMITS =
-      Stream.generate(Permit::new)
-          .limit(Math.min(CPU_COUNT, CARRIER_COUNT) * 7L / 8)
-          .toArray(Permit[]::new);
-
-  /** The many callers of one client must leave most carriers to the application. */
-  private static final int NON_READER_PERMIT_COUNT = Math.min(CPU_COUNT, CARRIER_COUNT) * 3 / 8;
-
-  private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
-  private static final CpuContention CONTENTION = new CpuContention(System.nanoTime());
-
   /**
    * A caller that waits on a CPU saves a wake-up, but many of them take the CPUs and the carriers
    * that their replies need, which prolongs every wait (journal/cpu-scheduling.md).
    */
   private static final int MAX_WAITING_CALLERS = Math.max(2, CPU_COUNT * 3 / 8);
+
+  private static final Permit[] SPIN_PERMITS =
+      Stream.generate(Permit::new)
+          .limit(Math.min(Math.min(CPU_COUNT, CARRIER_COUNT) * 7L / 8, MAX_WAITING_CALLERS))
+          .toArray(Permit[]::new);
+
+  private static final Semaphore CARRIERS = new Semaphore(CARRIER_COUNT / 2);
+  private static final CpuContention CONTENTION = new CpuContention(System.nanoTime());
 
   private static final AtomicInteger WAITING_CALLER_COUNT = new AtomicInteger();
 
@@ -50,19 +47,12 @@ final class CpuBudget {
     return WAITING_CALLER_COUNT.get() > MAX_WAITING_CALLERS;
   }
 
-  /**
-   * Returns the right to spin on one CPU, or null if all are taken or the CPUs are contended.
-   *
-   * @param isReader whether the caller would read the socket, rather than wait for one that does
-   */
-  static @Nullable Permit tryAcquireSpinPermit(long nowNanos, boolean isReader) {
+  /** Returns the right to spin on one CPU, or null if all are taken or the CPUs are contended. */
+  static @Nullable Permit tryAcquireSpinPermit(long nowNanos) {
     if (exceedsWaiterLimit() || !CONTENTION.allowsPolling(nowNanos)) {
       return null;
     }
-    // Readers start with the permits that the others cannot take.
-    int permitCount = isReader ? SPIN_PERMITS.length : NON_READER_PERMIT_COUNT;
-    for (int index = permitCount - 1; index >= 0; index--) {
-      Permit permit = SPIN_PERMITS[index];
+    for (Permit permit : SPIN_PERMITS) {
       if (!permit.taken.get() && permit.taken.compareAndSet(false, true)) {
         return permit;
       }

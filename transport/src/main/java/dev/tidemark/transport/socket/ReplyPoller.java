@@ -115,7 +115,7 @@ final class ReplyPoller {
     }
 
     void spin() {
-      CpuBudget.Permit permit = CpuBudget.tryAcquireSpinPermit(startNanos, reader.get() == null);
+      CpuBudget.Permit permit = CpuBudget.tryAcquireSpinPermit(startNanos);
       if (permit == null) {
         return;
       }

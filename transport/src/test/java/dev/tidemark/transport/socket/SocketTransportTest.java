@@ -99,7 +99,7 @@ class SocketTransportTest {
       client.scheduler.pollUntilDone(results.getLast(), false);
     }
     try {
-      assertThat(CpuBudget.tryAcquireSpinPermit(System.nanoTime(), true)).isNull();
+      assertThat(CpuBudget.tryAcquireSpinPermit(System.nanoTime())).isNull();
       assertThat(CpuBudget.tryAcquireCarrier()).isFalse();
       client.checkEcho(1);
     } finally {
