@@ -46,6 +46,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Streams with credit](streams.md)
 - [The server's side of the request path](server-request-path.md)
 - [Shorter paths for a miss and a commit](short-paths.md)
+- [CPU scheduling near the limit](cpu-scheduling.md)
 - [What sets the render p99](scheduling.md)
 
 ## Maps, indexes and typed objects

@@ -48,7 +48,21 @@ The earlier patch still split the old text, to count each word's occurrences, an
 bit filter. We expected 4 µs, and the profile showed 27: each word's end is a mispredicted branch. `String.indexOf` on a folded copy takes 12 there. Words outside ASCII can fold
 to any key, so those are still split.
 
-## What limits the score now
+### Later changes
+
+Loops are the best of many rounds, in three alternated runs on a busy host. Profiles are in µs for each transaction, one run each.
+
+| Change | Gain by itself |
+|---|---|
+| Texts of 128 to 16,384 characters are encoded by the JDK, in one piece | Writing 2,300 characters: 2.0 to 2.6 µs before, 1.6 to 2.0 after. 6,000: 5.4 to 6.1 and 4.3 to 5.0; reading those, 3.7 to 4.0 and 2.5 to 3.5 |
+| Invalidations are decoded without a visitor or a `ByteBuffer` | We expected half. The loop gained under a tenth of its 14 ns for each OID, since each length depends on the one before. The profile of applying them fell from 12.3 to 10.5 |
+| Event loops read the change tail without excluding each other or apply | Not measurable as CPU time. It removes a monitor whose descheduled holder stalled every reply |
+
+Not built: a stack probe of one large frame. It would save 1.5% of the clients' time, but would rely on how HotSpot's compilers check the stack.
+
+## What limited the score at 8x
+
+[Scheduling](cpu-scheduling.md) was the next step.
 
 On a quiet machine with 32 cores, 8a5c509a held 8x in steps of 13 s, and missed 10x. At 10x a transaction took 340 + 216 µs; 61d0402b had taken about 490 + 560 at 3x.
 That is 2.4 cores for each multiple, **far from the budget**. Of the clients' 13.9 cores, yielding while polling took 2.2, socket calls 2.2, event loops 1.2, and the kernel's scheduler

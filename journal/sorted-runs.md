@@ -55,7 +55,7 @@ runs, as in SplinterDB and PebblesDB: a merge has at most about 6 MiB, and an en
 
 ## Figures
 
-`ApplyBenchmark `bench bulk` on a standalone server then wrote 40.5 KB for each loaded article instead of 45, and 27.6 for a rebuilt one instead of 32, with the mirror. The host was too busy for a rate.ORY tree|runs ...`, alternately, on four cores of a busy host. The tree has prefetching and parallel leaves. Apply runs as fast as it can, so its time includes waiting for merges.
+`ApplyBenchmark DIRECTORY tree|runs ...`, alternately, on four cores of a busy host. The tree has prefetching and parallel leaves. Apply runs as fast as it can, so its time includes waiting for merges.
 CPU time is that of all threads, the collector's too. Both gave the same number of search results in every case. Ranges cover three runs in memory, and two cold.
 
 | For each key | Tree | Runs |
@@ -113,6 +113,17 @@ Mistakes found by reading the code again:
 - An imported map loaded 3,000 slots for each query until its first write.
 - A partial discard read the newest table, which its vote had not.
 - Dropping an index removed its keys, 4,096 in a commit. `DISCARD` deletes a subtree of about 5,000 objects unread.
+
+## Faster merges
+
+In a bulk load, merges took a third of a server's CPU time, and a commit spans over two ticks, so a merge is due about as soon as it starts.
+
+| Change | Gain by itself |
+|---|---|
+| The heap compares 16 bytes of each key instead of 8, and finds a repeated key among the top's children instead of copying every key | Advancing the sources fell from 1.95 to 1.35 times the unchanged time of encoding the result, in one profile each. That is a fifth of a merge |
+| During bulk writes, a push-down merges its children's ranges in parallel. The runs are the same | Not separated. With both, three servers loaded 11,430 articles a second instead of 9,253, and rebuilt 13,228 instead of 11,455, in one run each. They wrote 790 MB/s to their one disk |
+| [Smaller installations](cpu-scheduling.md#decisions) outside bulk writes | |
+| A table's TIDs, suffixes and terms in flat arrays, to save cache misses of a search | **None**: two words took 101 µs against 94. Not taken. Following the links is a tenth of a search, and opening runs a third |
 
 ## Not done
 

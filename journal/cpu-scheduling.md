@@ -1,0 +1,75 @@
+# CPU scheduling near the limit
+
+## Problem
+
+Standalone `publishing` held 8x, and failed at 10x to 12x with about 23 of 32 cores busy and no thread saturated. Its profile was flat. At 10x:
+
+| Cores | Clients | Server |
+|---|---|---|
+| All | 12.6 | 9.1 |
+| Yielding and empty reads while polling | 2.5 | 4.0 |
+| The virtual threads' scheduler: parking, waking, scanning | 2.1, and 0.4 in the dispatcher | |
+| Socket calls that move data | 1.3 | 1.3 |
+| The largest Java method | 0.14 | |
+
+## Method
+
+Variants took turns within one run on a quiet machine (32 EPYC cores, Linux 6.18), in steps of 4 to 6 s. Temporary code switched them. It also timed
+the stages of a commit, and each thread's time in run queues from `schedstat`. **Each cell below is one step, and like steps differ by a factor of two, so only
+large effects count.** Latencies are the p99 of renders / edits, in ms. These steps were not checked.
+
+## What we found
+
+- **Threads wait for a CPU while 7 to 9 CPUs are idle.** At 14x, 11 to 17 threads were in run queues on average. The busy cores never exceeded 27, even at 18x. We think that
+  Linux's search for an idle CPU at a wake-up, which it shortens as utilization rises, is the cause; that was not traced. So each wake-up risks a wait of one time slice,
+  and polling, which raises utilization, makes that more likely for everyone.
+- **Spinning callers cause the collapse.** Once replies slow down, each caller spins for its whole 600 µs on a carrier. The clients then took 17 to 19 cores instead of 14 to 15, and the server lost 1.5.
+- **Installing merges is the longest stage of a commit.** Storing one tick's merges took up to 15 ms in most steps, and the p99 from proposal to apply was 11 ms or more. Apply never waited over 1 ms for a merge, and a log write's p99 was 3 to 4 ms.
+
+## Options
+
+| At 14x | Server on ZGC, 32 client loops | On Shenandoah, 6 loops |
+|---|---|---|
+| Callers spin and block carriers, as before | 195 / 261; with short slices 82 / 122 | With short slices 174 / 197 |
+| Callers always park | With short slices 36 / 99 | 7.5 / 22 |
+| The same, with 12 carriers instead of 32 | 30 / 79 | 5.3 / 17; at 16x 8.6 / 30 |
+| The same, with 32 carriers that never preempt (`SCHED_BATCH`) | 12 / 39 | |
+| Reads on a pool of 12 platform threads | 451 | At 16x 332 / 801 |
+
+| At 12x, on ZGC with 32 client loops | |
+|---|---|
+| As before | 8.8 / 34 |
+| No spinning; carriers block | 26 / 69, with 2.2 cores of steal time |
+| Callers park | 24 / 58 |
+| The server does not poll either | 19 / 51; with 16 server loops 18 / 82 |
+| Callers park; short slices for the commit path, and background threads never preempt | 3.5 / 18 |
+| A platform thread for each transaction, which blocks on its socket, as PostgreSQL's driver does | 114 / 147; without the server's polling 21 / 48; and with short slices 8.8 / 53 |
+
+With callers that park, 5 or 6 client loops instead of 32 cut the context switches from 3.1 to about 2 for each transaction.
+
+## Decisions
+
+| Change | Rule |
+|---|---|
+| **Callers spin or block a carrier only while few wait** | `CpuBudget` counts every caller that waits for a read, parked ones too. Above three eighths of the cores, all park. Parking lengthens the waits, so the switch does not oscillate. A limit on the spinners alone keeps their waste: 8 of them had 8.4 / 50 at 12x |
+| **A client loop for every four cores** | An [earlier comparison](caller-reads.md#the-fleet) had 4 loops collapse on `vandel`, and 8 hold |
+| **Short time slices for the commit path, and `SCHED_BATCH` for background threads** | `ThreadPriorities`. Neither needs a privilege. An [earlier try](server-request-path.md#polling-on-both-sides) of short slices showed no gain |
+| **A tick installs about 4 MiB of merges, or one larger merge** | Before, up to three of 6 MiB. Bulk writes keep that limit, since they are bound by merges |
+
+**The number of carriers is the application's.** Twelve instead of 32 cut the threads in run queues from 11 to 2, because a task then waits in the pool's queue, which any free carrier serves,
+instead of behind one CPU. The library must not change that setting, and the score counts only defaults, so the benchmark does not set it. [The client's page](../docs/client.md#threads) recommends it for a shared host.
+
+## Beside CPU-bound processes
+
+`experiments/open-loop`, 4991a48d and 14def662 alternately, on 4 CPUs of a very busy host, with a server that polls. p50 in µs of three steps:
+
+| | Before | After |
+|---|---|---|
+| 5,000 transactions of three misses a second | 191 to 347 | 222 to 261 |
+| The same beside four CPU-bound processes | 261 to 549 | 223 to 320 |
+| 3,000 commits a second beside them | 4,104 to 5,427 | 3,490 to 4,474 |
+
+## Wrong guesses
+
+- Platform threads would be cheaper, since they skip the carriers' pool. They used as much CPU time, and had longer tails.
+- The edit p99 would come from late merges, the log's two writes or its pacing. None of them showed.
