@@ -3,6 +3,7 @@
 ## The problem
 
 The publisher has `L` = 1.5 TB of objects. `vandel` stored 10.5 KB a commit at db585327, with data 17 times the cache, so 25 hours at 1,200 commits a second are `H` = 1.13 TB.
+(On the quiet machine the store now grows by 10.9 MB a second at 1x, or 0.98 TB, and the log by 15.6 MB.)
 That leaves 0.37 TB of a 3 TB disk. Three things needed more:
 
 - History was shortened above a quarter of the disk, which alone asks for 4.5 TB.

@@ -26,5 +26,9 @@ and only commits. `JobThrottle` limits bytes on any server, by two signals that 
   fastest recent round is subtracted, so distance does not count.
 - **Loads of single objects from the disk**, with their time in the queue. Bulk reads are left out, or a job would slow itself.
 
-The rate falls by 30% after a late period of 200 ms and rises by 4% otherwise, but not above what the jobs use. It cannot tell whether the job caused the delay. So it has a floor of twice the log's
+The rate falls by 30% after a late period of 200 ms and rises by 4% otherwise, but not above what the jobs use. It has a floor of twice the log's
 growth, at which a copy of 1.5 TB would take 13 hours.
+
+**The first version blamed the job for every delay.** Beside `vandel` at 1x on 15 GB of cold data, `verify` stayed at the floor for 200 s. The likely cause was the clients' caches, which wrote over 200 MB/s to the same disk.
+Each signal now learns the fraction of late operations while the jobs are near the floor, up to 20%, and tolerates one and a half times that. In a unit test with 5% of loads always late, the rate
+settles just below the one that causes more. It has not been measured on a cluster since.

@@ -1,6 +1,5 @@
 package dev.tidemark.server.job;
 
-import dev.tidemark.server.state.DelayCounter.Totals;
 import dev.tidemark.server.state.ServerCounters;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -9,7 +8,8 @@ import java.util.function.LongSupplier;
 /**
  * Limits the bytes that all jobs of one server read or write, by the latency of its clients'
  * requests. The rate falls while lease rounds, which take the path of a commit, or loads from the
- * disk are late, and rises otherwise. Without commits or such loads there is no limit. Thread-safe.
+ * disk are late more often than at its lowest, and rises otherwise. Without commits or such loads
+ * there is no limit. Thread-safe.
  */
 public final class JobThrottle {
   /**
@@ -27,15 +27,15 @@ public final class JobThrottle {
 
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int OPERATIONS_PER_LATE_OPERATION = 100;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.04;
 
-  private record Sample(long timeNanos, long commitCount, Totals rounds, Totals diskLoads) {}
-
   private final ServerCounters counters;
   private final LongSupplier nanoClock;
-  private Sample periodStart;
+  private final DelaySignal rounds;
+  private final DelaySignal diskLoads;
+  private long periodStartNanos;
+  private long periodStartCommitCount;
   private long periodBytes;
   private long lastRequestNanos;
   private long nextFreeNanos;
@@ -44,9 +44,12 @@ public final class JobThrottle {
   public JobThrottle(ServerCounters counters, LongSupplier nanoClock) {
     this.counters = counters;
     this.nanoClock = nanoClock;
-    periodStart = takeSample();
-    lastRequestNanos = periodStart.timeNanos() - IDLE_TIMEOUT_NANOS;
-    nextFreeNanos = periodStart.timeNanos();
+    rounds = new DelaySignal(counters.roundDelays);
+    diskLoads = new DelaySignal(counters.diskLoadDelays);
+    periodStartNanos = nanoClock.getAsLong();
+    periodStartCommitCount = counters.appliedCommits.sum();
+    lastRequestNanos = periodStartNanos - IDLE_TIMEOUT_NANOS;
+    nextFreeNanos = periodStartNanos;
   }
 
   /** Blocks until a job may process {@code byteCount} bytes, which should be at most a few MiB. */
@@ -60,8 +63,8 @@ public final class JobThrottle {
   /** Returns the time from which a job may process {@code byteCount} bytes. */
   synchronized long reserveBytes(long byteCount) {
     long nowNanos = nanoClock.getAsLong();
-    if (nowNanos - periodStart.timeNanos() >= PERIOD_NANOS) {
-      adjustRate(takeSample());
+    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      adjustRate(nowNanos);
     }
     periodBytes += byteCount;
     if (nowNanos - lastRequestNanos >= IDLE_TIMEOUT_NANOS) {
@@ -73,33 +76,21 @@ public final class JobThrottle {
     return startNanos;
   }
 
-  private void adjustRate(Sample periodEnd) {
-    if (periodEnd.commitCount() > periodStart.commitCount()
-        || periodEnd.diskLoads().operationCount() > periodStart.diskLoads().operationCount()) {
-      lastRequestNanos = periodEnd.timeNanos();
+  private void adjustRate(long nowNanos) {
+    long commitCount = counters.appliedCommits.sum();
+    if (commitCount > periodStartCommitCount || diskLoads.hasOperations()) {
+      lastRequestNanos = nowNanos;
     }
-    long periodNanos = periodEnd.timeNanos() - periodStart.timeNanos();
-    boolean isLate =
-        isLate(periodStart.rounds(), periodEnd.rounds())
-            || isLate(periodStart.diskLoads(), periodEnd.diskLoads());
+    double usedRate = periodBytes * 1e9 / (nowNanos - periodStartNanos);
+    boolean isBaseline = Math.min(bytesPerSecond, usedRate) <= 1.5 * MIN_BYTES_PER_SECOND;
+    boolean areRoundsLate = rounds.endPeriod(isBaseline);
+    boolean areLoadsLate = diskLoads.endPeriod(isBaseline);
     // An unused rate proves nothing about the latency that it would cause.
-    double maxRate = Math.max(INITIAL_BYTES_PER_SECOND, 1.5 * periodBytes * 1e9 / periodNanos);
-    double nextRate = bytesPerSecond * (isLate ? DECREASE_FACTOR : INCREASE_FACTOR);
-    bytesPerSecond = Math.clamp(nextRate, MIN_BYTES_PER_SECOND, maxRate);
-    periodStart = periodEnd;
+    double maxRate = Math.max(INITIAL_BYTES_PER_SECOND, 1.5 * usedRate);
+    double factor = areRoundsLate || areLoadsLate ? DECREASE_FACTOR : INCREASE_FACTOR;
+    bytesPerSecond = Math.clamp(bytesPerSecond * factor, MIN_BYTES_PER_SECOND, maxRate);
+    periodStartNanos = nowNanos;
+    periodStartCommitCount = commitCount;
     periodBytes = 0;
-  }
-
-  private static boolean isLate(Totals start, Totals end) {
-    return (end.lateCount() - start.lateCount()) * OPERATIONS_PER_LATE_OPERATION
-        > end.operationCount() - start.operationCount();
-  }
-
-  private Sample takeSample() {
-    return new Sample(
-        nanoClock.getAsLong(),
-        counters.appliedCommits.sum(),
-        counters.roundDelays.getTotals(),
-        counters.diskLoadDelays.getTotals());
   }
 }

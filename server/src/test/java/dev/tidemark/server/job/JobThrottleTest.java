@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.server.state.DelayCounter;
 import dev.tidemark.server.state.ServerCounters;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,20 @@ final class JobThrottleTest {
     LongConsumer load = createLoad(counters.diskLoadDelays, 300);
     runJob(20, load);
     assertThat(runJob(30, load)).isBetween(200L, 300L);
+  }
+
+  @Test
+  void yieldsOnlyToDelaysThatItCauses() {
+    Random random = new Random(1);
+    LongConsumer load =
+        rate -> {
+          for (int count = 0; count < 100; count++) {
+            boolean isLate = random.nextDouble() < (rate > 400 ? 0.5 : 0.05);
+            counters.diskLoadDelays.recordDelay(isLate ? LATE_NANOS : 0);
+          }
+        };
+    runJob(20, load);
+    assertThat(runJob(200, load)).isBetween(200L, 400L);
   }
 
   @Test
