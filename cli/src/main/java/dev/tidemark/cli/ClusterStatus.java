@@ -6,6 +6,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.server.session.ClientRates;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
@@ -62,7 +63,7 @@ record ClusterStatus(
   /**
    * One client's row. TIDs are microseconds, so differences between them are times.
    *
-   * @param lagMillis from the last commit written to its socket to its server's last commit
+   * @param lagMillis how far its watermark is behind its server, as its pings confirm it
    * @param snapshotAgeMillis from its oldest open snapshot to its watermark
    */
   record Client(
@@ -74,7 +75,8 @@ record ClusterStatus(
       long watermark,
       long oldestSnapshotTid,
       long lagMillis,
-      long snapshotAgeMillis) {}
+      long snapshotAgeMillis,
+      ClientRates ratesPerSecond) {}
 
   record Answer(
       String address,
@@ -278,15 +280,14 @@ record ClusterStatus(
   private static Answer askServer(ConnectionOptions connection, String address) {
     try (ControlClient client = connection.connect(address)) {
       ServerStatus status = ServerStatus.fetch(client);
-      return new Answer(address, status, fetchClients(client, address, status), null);
+      return new Answer(address, status, fetchClients(client, address), null);
     } catch (ControlException failure) {
       return new Answer(address, null, List.of(), failure);
     }
   }
 
   /** Returns no clients if the certificate's role may not list them. */
-  private static List<Client> fetchClients(
-      ControlClient control, String server, ServerStatus status) {
+  private static List<Client> fetchClients(ControlClient control, String server) {
     try {
       return Stream.of(
               Json.decode(
@@ -302,8 +303,9 @@ record ClusterStatus(
                       server,
                       client.watermark(),
                       client.oldestSnapshotTid(),
-                      measureMillis(client.sentTid(), status.lastTid()),
-                      measureMillis(client.oldestSnapshotTid(), client.watermark())))
+                      client.lagMillis(),
+                      measureMillis(client.oldestSnapshotTid(), client.watermark()),
+                      client.rates()))
           .toList();
     } catch (ControlException failure) {
       if (failure.getCode() != ErrorCode.PERMISSION_DENIED) {

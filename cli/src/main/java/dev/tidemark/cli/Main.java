@@ -45,6 +45,7 @@ public final class Main {
           CertificateCommand.class,
           AccessCommand.class,
           StatusCommand.class,
+          ClientCommand.class,
           MemberCommand.class,
           InspectCommand.class,
           ChangesCommand.class,

@@ -7,6 +7,7 @@ import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
 import dev.tidemark.server.command.Text;
+import dev.tidemark.server.session.ClientRates;
 import dev.tidemark.server.status.CopyStatus;
 import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
@@ -17,6 +18,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -33,6 +35,28 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
   private static final int DEFAULT_CLIENT_ROWS = 20;
 
+  /** The column by which clients are listed, in descending order. */
+  enum ClientOrder {
+    LAG,
+    SNAPSHOT,
+    READS,
+    COMMITS,
+    CONFLICTS,
+    BYTES;
+
+    double getValue(ClusterStatus.Client client) {
+      ClientRates rates = client.ratesPerSecond();
+      return switch (this) {
+        case LAG -> (double) client.lagMillis();
+        case SNAPSHOT -> (double) client.snapshotAgeMillis();
+        case READS -> rates.reads();
+        case COMMITS -> rates.commits();
+        case CONFLICTS -> rates.conflicts();
+        case BYTES -> rates.receivedBytes() + rates.sentBytes();
+      };
+    }
+  }
+
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
@@ -41,8 +65,15 @@ final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--all-clients",
-      description = "List every client, not only the 20 with the most lag. JSON always does.")
+      description = "List every client, not only the first 20. JSON always does.")
   private boolean allClients;
+
+  @Option(
+      names = "--sort",
+      paramLabel = "COLUMN",
+      description =
+          "Sort the table of clients by lag, snapshot, reads, commits, conflicts or bytes. Default: lag.")
+  private ClientOrder order = ClientOrder.LAG;
 
   @Override
   public Integer call() {
@@ -199,8 +230,18 @@ final class StatusCommand implements Callable<Integer> {
             "LAG",
             "OLDEST SNAPSHOT",
             "SNAPSHOT AGE",
+            "READS/S",
+            "COMMITS/S",
+            "CONFLICTS/S",
+            "UPLOAD/S",
+            "DOWNLOAD/S",
             "VERSION");
-    for (ClusterStatus.Client client : clients.subList(0, rowCount)) {
+    for (ClusterStatus.Client client :
+        clients.stream()
+            .sorted(Comparator.comparingDouble(order::getValue).reversed())
+            .limit(rowCount)
+            .toList()) {
+      ClientRates rates = client.ratesPerSecond();
       table.addRow(
           client.name(),
           client.address(),
@@ -209,11 +250,20 @@ final class StatusCommand implements Callable<Integer> {
           Units.formatDuration(Duration.ofMillis(client.lagMillis())),
           client.oldestSnapshotTid(),
           Units.formatDuration(Duration.ofMillis(client.snapshotAgeMillis())),
+          formatRate(rates.reads()),
+          formatRate(rates.commits()),
+          formatRate(rates.conflicts()),
+          Units.formatBytes(Math.round(rates.receivedBytes())),
+          Units.formatBytes(Math.round(rates.sentBytes())),
           client.version());
     }
     return table
         + (rowCount == clients.size()
             ? ""
             : "\n" + (clients.size() - rowCount) + " more with --all-clients");
+  }
+
+  private static String formatRate(double rate) {
+    return String.format(Locale.ROOT, "%.1f", rate);
   }
 }

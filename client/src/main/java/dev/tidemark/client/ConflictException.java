@@ -1,5 +1,11 @@
 package dev.tidemark.client;
 
+import dev.tidemark.protocol.MapKey;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Another commit changed an object that the transaction wrote or checked, deleted one to which it
  * added a reference, or added a reference to one that it deleted. Nothing was saved.
@@ -7,19 +13,37 @@ package dev.tidemark.client;
 public sealed class ConflictException extends TidemarkException permits StaleVersionException {
   private static final int MAX_NAMED_OBJECTS = 8;
 
+  /** Names the subject of a conflict in the application's terms. It must not block. */
+  @FunctionalInterface
+  public interface SubjectNamer {
+    /** Returns null for an unknown object. {@code key} is null unless it is a map's. */
+    @Nullable String findName(long oid, byte @Nullable [] key);
+  }
+
   private final long snapshotTid;
   private final long[] oids;
   private final long[] currentTids;
+  private final transient List<MapKey> keys;
 
   public ConflictException(long snapshotTid, long[] oids, long[] currentTids) {
-    this(formatMessage(snapshotTid, oids, currentTids), snapshotTid, oids, currentTids);
+    this(snapshotTid, oids, currentTids, List.of(), (_, _) -> null);
   }
 
-  ConflictException(String message, long snapshotTid, long[] oids, long[] currentTids) {
-    super(message);
+  public ConflictException(
+      long snapshotTid, long[] oids, long[] currentTids, List<MapKey> keys, SubjectNamer namer) {
+    super(formatMessage(snapshotTid, oids, currentTids, keys, namer));
     this.snapshotTid = snapshotTid;
     this.oids = oids.clone();
     this.currentTids = currentTids.clone();
+    this.keys = List.copyOf(keys);
+  }
+
+  ConflictException(String message, ConflictException conflict) {
+    super(message);
+    this.snapshotTid = conflict.snapshotTid;
+    this.oids = conflict.oids;
+    this.currentTids = conflict.currentTids;
+    this.keys = conflict.keys;
   }
 
   public long getSnapshotTid() {
@@ -38,10 +62,30 @@ public sealed class ConflictException extends TidemarkException permits StaleVer
     return currentTids.clone();
   }
 
-  private static String formatMessage(long snapshotTid, long[] oids, long[] currentTids) {
+  /**
+   * Returns a key that conflicted in the map {@code rootOid}, cut to 512 bytes. It is empty if a
+   * commit wrote the whole map, or if the primary no longer remembers the keys of the other commit.
+   */
+  public Optional<byte[]> findKey(long rootOid) {
+    return Optional.ofNullable(MapKey.findKey(keys, rootOid)).map(byte[]::clone);
+  }
+
+  /** Returns this conflict with a message in which {@code namer} has named its objects and keys. */
+  public ConflictException withNames(SubjectNamer namer) {
+    return new ConflictException(snapshotTid, oids, currentTids, keys, namer);
+  }
+
+  private static String formatMessage(
+      long snapshotTid, long[] oids, long[] currentTids, List<MapKey> keys, SubjectNamer namer) {
     StringBuilder message = new StringBuilder("Conflict at snapshot " + snapshotTid + ": ");
     for (int index = 0; index < Math.min(oids.length, MAX_NAMED_OBJECTS); index++) {
-      message.append("object " + oids[index] + " changed at TID " + currentTids[index] + "; ");
+      byte[] key = MapKey.findKey(keys, oids[index]);
+      String name = namer.findName(oids[index], key);
+      if (name == null && key != null) {
+        name = "key 0x" + HexFormat.of().formatHex(key);
+      }
+      message.append("object " + oids[index] + (name == null ? "" : " (" + name + ")"));
+      message.append(" changed at TID " + currentTids[index] + "; ");
     }
     if (oids.length > MAX_NAMED_OBJECTS) {
       message.append((oids.length - MAX_NAMED_OBJECTS) + " more objects changed; ");

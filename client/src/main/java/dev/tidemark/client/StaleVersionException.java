@@ -13,9 +13,7 @@ public final class StaleVersionException extends ConflictException {
     super(
         "The version of object %s with start TID %s is not current; nothing was saved. Read the object again"
             .formatted(oid, expectedTid),
-        conflict.getSnapshotTid(),
-        conflict.getOids(),
-        conflict.getCurrentTids());
+        conflict);
     this.oid = oid;
     this.expectedTid = expectedTid;
   }

@@ -26,5 +26,7 @@ public enum ErrorCode {
   /** The commit adds a reference to an object that does not exist. */
   DANGLING_REFERENCE,
   /** The request waited too long on an overloaded primary, and was not saved. */
-  QUEUE_TIMEOUT
+  QUEUE_TIMEOUT,
+  /** An operator has disconnected the client, which ends its open snapshots and reconnects. */
+  DISCONNECTED
 }

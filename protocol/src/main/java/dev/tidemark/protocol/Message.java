@@ -560,9 +560,15 @@ public sealed interface Message {
    * Lists objects whose current TIDs contradict the vote.
    *
    * @param cacheFault whether the vote read a version that was not current at its own snapshot
+   * @param keys for the maps among {@code oids}, a key that conflicted, if the primary knows one
    */
-  record Conflict(long[] oids, long[] currentTids, boolean cacheFault, long requiredTid)
-      implements PrimaryReply {}
+  record Conflict(
+      long[] oids, long[] currentTids, boolean cacheFault, long requiredTid, List<MapKey> keys)
+      implements PrimaryReply {
+    public Conflict(long[] oids, long[] currentTids, boolean cacheFault, long requiredTid) {
+      this(oids, currentTids, cacheFault, requiredTid, List.of());
+    }
+  }
 
   /**
    * The request had no effect.

@@ -46,6 +46,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -334,9 +335,20 @@ public final class ServerCore {
   }
 
   public CompletableFuture<List<ClientStatus>> getClients() {
+    return collectClients(SessionGroup::getClients);
+  }
+
+  /** See {@link SessionGroup#disconnectClients}. */
+  public CompletableFuture<List<ClientStatus>> disconnectClients(String nameOrAddress) {
+    return collectClients(group -> group.disconnectClients(nameOrAddress));
+  }
+
+  private CompletableFuture<List<ClientStatus>> collectClients(
+      Function<SessionGroup, CompletableFuture<List<ClientStatus>>> request) {
     CompletableFuture<Stream<ClientStatus>> all = CompletableFuture.completedFuture(Stream.of());
     for (SessionGroup group : groups) {
-      all = all.thenCombine(group.getClients(), (head, tail) -> Stream.concat(head, tail.stream()));
+      all =
+          all.thenCombine(request.apply(group), (head, tail) -> Stream.concat(head, tail.stream()));
     }
     return all.thenApply(Stream::toList);
   }

@@ -66,17 +66,21 @@ public record MapWrite(
 
   /** Returns whether a checked range holds a key of {@code written}. It walks the shorter list. */
   public boolean checksKeyOf(KeyOperations written) {
-    if (checks.size() <= written.getCount()) {
-      return checks.stream().anyMatch(written::hasKeyIn);
-    }
+    return checks.size() <= written.getCount()
+        ? checks.stream().anyMatch(written::hasKeyIn)
+        : findCheckedKey(written) != null;
+  }
+
+  /** Returns the first key of {@code written} that is in a checked range, or null. */
+  public byte @Nullable [] findCheckedKey(KeyOperations written) {
     for (int index = 0; !checks.isEmpty() && index < written.getCount(); index++) {
       byte[] key = written.getKey(index);
       int found = Collections.binarySearch(checks, new KeyInterval(key, null), BY_LOW_KEY);
       if (found >= 0 || (found < -1 && checks.get(-found - 2).contains(key))) {
-        return true;
+        return key;
       }
     }
-    return false;
+    return null;
   }
 
   /** Returns a write without values that locks the same keys and ranges. */

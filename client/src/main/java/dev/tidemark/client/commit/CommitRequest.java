@@ -146,6 +146,7 @@ public record CommitRequest(
         break;
       }
     }
-    return new ConflictException(point.tid(), conflict.oids(), conflict.currentTids());
+    return new ConflictException(
+        point.tid(), conflict.oids(), conflict.currentTids(), conflict.keys(), (_, _) -> null);
   }
 }

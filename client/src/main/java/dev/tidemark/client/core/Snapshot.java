@@ -109,6 +109,7 @@ public sealed class Snapshot permits WritableSnapshot {
   /** Returns whether the cache may be read now. Throws if this snapshot never can be again. */
   public final boolean isServing() {
     checkOpen();
+    pin.checkNotEnded();
     if (session.findLeasedGeneration() == point.generation()) {
       return true;
     }

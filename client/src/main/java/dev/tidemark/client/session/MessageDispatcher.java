@@ -3,6 +3,7 @@ package dev.tidemark.client.session;
 import dev.tidemark.client.session.SessionState.CatchingUp;
 import dev.tidemark.client.session.SessionState.Serving;
 import dev.tidemark.client.session.SessionState.Verifying;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.ChangeSummary;
 import dev.tidemark.protocol.Message.Goodbye;
@@ -98,7 +99,12 @@ final class MessageDispatcher implements ConnectionHandler {
       case Welcome welcome when state instanceof Verifying -> links.acceptWelcome(link, welcome);
       case KeepAlive _ -> {}
       case Message.Degraded _ -> links.recordDegraded(link);
-      case Goodbye goodbye -> links.disconnect(link, goodbye.code() + ", " + goodbye.reason());
+      case Goodbye goodbye -> {
+        if (goodbye.code() == ErrorCode.DISCONNECTED) {
+          session.pins.endAll();
+        }
+        links.disconnect(link, goodbye.code() + ", " + goodbye.reason());
+      }
       default -> throw new ProtocolViolation(message);
     }
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.client.SnapshotTooOldException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -13,10 +14,20 @@ public final class SnapshotPins {
   public static final class Pin {
     private final SnapshotPoint point;
     private final long openNanos;
+    private volatile boolean ended;
 
     private Pin(SnapshotPoint point, long openNanos) {
       this.point = point;
       this.openNanos = openNanos;
+    }
+
+    /** Throws if an operator has ended the snapshot. */
+    public void checkNotEnded() {
+      if (ended) {
+        throw new SnapshotTooOldException(
+            "An operator ended the snapshot at TID %s with 'tidemark client disconnect'; begin a new transaction"
+                .formatted(point.tid()));
+      }
     }
   }
 
@@ -34,6 +45,12 @@ public final class SnapshotPins {
 
   public void remove(Pin pin) {
     pins.remove(pin);
+  }
+
+  /** Releases every pin, and makes the reads of its snapshot fail. */
+  void endAll() {
+    pins.forEach(pin -> pin.ended = true);
+    pins.removeIf(pin -> pin.ended);
   }
 
   /** Returns {@code Long.MAX_VALUE} if no snapshot of {@code generation} is open. */

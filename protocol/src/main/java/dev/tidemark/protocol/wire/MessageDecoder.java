@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AdminReply;
@@ -189,7 +190,8 @@ final class MessageDecoder {
       case SAVED -> new Saved(in.getLong());
       case CONFLICT -> {
         long[] oids = in.getLongs(MAX_ELEMENTS);
-        yield new Conflict(oids, in.getParallelLongs(oids), in.getBoolean(), in.getLong());
+        yield new Conflict(
+            oids, in.getParallelLongs(oids), in.getBoolean(), in.getLong(), decodeMapKeys(in));
       }
       case REFUSED -> new Refused(in.getEnum(ERROR_CODES), in.getString(), in.getInt());
       case APPLY_PROGRESS ->
@@ -277,5 +279,14 @@ final class MessageDecoder {
         undoneTids,
         tagged.getLong(Tag.CLIENT_MICROS, 0),
         tagged.getString(Tag.WRITER));
+  }
+
+  private static List<MapKey> decodeMapKeys(FieldReader in) {
+    int count = in.getCount(Long.BYTES + Integer.BYTES, MapKey.MAX_KEYS_PER_CONFLICT);
+    List<MapKey> keys = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      keys.add(new MapKey(in.getLong(), in.getBytes(MapKey.MAX_KEY_BYTES)));
+    }
+    return keys;
   }
 }

@@ -208,12 +208,15 @@ final class MessageEncoder {
       case BarrierProposed m ->
           out.putEnum(MessageType.BARRIER_PROPOSED).putLong(m.clusterMicros());
       case Voted m -> out.putEnum(MessageType.VOTED).putLong(m.timeoutMillis());
-      case Conflict m ->
-          out.putEnum(MessageType.CONFLICT)
-              .putLongs(m.oids())
-              .putLongs(m.currentTids())
-              .putBoolean(m.cacheFault())
-              .putLong(m.requiredTid());
+      case Conflict m -> {
+        out.putEnum(MessageType.CONFLICT)
+            .putLongs(m.oids())
+            .putLongs(m.currentTids())
+            .putBoolean(m.cacheFault())
+            .putLong(m.requiredTid());
+        out.putInt(m.keys().size());
+        m.keys().forEach(key -> out.putLong(key.rootOid()).putBytes(key.key()));
+      }
       case Refused m ->
           out.putEnum(MessageType.REFUSED)
               .putEnum(m.code())

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
+import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AdminReply;
@@ -173,7 +174,7 @@ public final class SampleMessages {
         new BarrierProposed(7),
         new Voted(2000),
         new Saved(1),
-        new Conflict(oids, tids, true, 12),
+        new Conflict(oids, tids, true, 12, List.of(new MapKey(5, new byte[] {1, 2}))),
         new Refused(ErrorCode.DISK_FULL, "reason", 7),
         new Message.ApplyProgress(1, 2, 3, 4, true),
         new OutcomeUnknown(),

@@ -148,14 +148,10 @@ final class ServerMetrics implements AutoCloseable {
     addGauge("clients", "Connected clients", ServerStatus::clientCount);
     addGauge(
         "client.lag.max.seconds",
-        "From the slowest client's last sent TID to the last TID",
-        status ->
-            sample.clients().stream()
-                .mapToLong(ClientStatus::sentTid)
-                .filter(tid -> tid > 0)
-                .mapToDouble(tid -> Math.max(0, status.lastTid() - tid) / MICROS_PER_SECOND)
-                .max()
-                .orElse(0));
+        "The longest lag of a client, as its pings confirm it",
+        _ ->
+            sample.clients().stream().mapToLong(ClientStatus::lagMillis).max().orElse(0)
+                / MILLIS_PER_SECOND);
     addGauge(
         "store.bytes", "Disk space of the object store", status -> (double) status.storeBytes());
     addGauge(

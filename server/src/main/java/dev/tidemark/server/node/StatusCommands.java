@@ -13,6 +13,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.status.CopyStatus;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.tls.Role;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,16 @@ final class StatusCommands {
         ServerStatus.CLIENTS_COMMAND,
         Role.ADMIN,
         _ -> Json.encode(replica.get().getCore().getClients().get(10, TimeUnit.SECONDS)));
+    commands.register(
+        ServerStatus.DISCONNECT_COMMAND,
+        Role.ADMIN,
+        body ->
+            Json.encode(
+                replica
+                    .get()
+                    .getCore()
+                    .disconnectClients(new String(body, StandardCharsets.UTF_8))
+                    .get(10, TimeUnit.SECONDS)));
     commands.register(
         ServerStatus.CONFLICTS_COMMAND,
         Role.ADMIN,

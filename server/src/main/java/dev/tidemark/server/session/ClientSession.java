@@ -58,8 +58,13 @@ final class ClientSession extends Session {
 
   private static final int MAX_PENDING_PINGS = 64;
 
+  /** A close could reset the connection before a running client has read its goodbye. */
+  private static final long DISCONNECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record PendingPing(long round, long sendNanos) {}
 
+  final ClientActivity activity;
+  private final ClientLag lag;
   private final SessionGroup group;
   private final ClientHandshake handshake;
   private final LoadPredictor predictor;
@@ -85,6 +90,8 @@ final class ClientSession extends Session {
     this.changeRequests =
         new ChangeRequests(connection, context.catchUpReader(), reads, requests, this::flushSoon);
     this.lastPingNanos = getNanos();
+    this.activity = new ClientActivity(connection);
+    this.lag = new ClientLag(lastPingNanos);
     this.lastStreamNanos = lastPingNanos;
     this.waitingSinceNanos = lastPingNanos;
   }
@@ -115,6 +122,7 @@ final class ClientSession extends Session {
     switch (message) {
       case Load load -> startLoad(requestId, load, sentTid);
       case Fetch fetch -> {
+        activity.readCount++;
         Refused refusal = FetchTask.start(requestId, fetch, sentTid, context, loads);
         if (refusal != null) {
           connection.send(requestId, refusal);
@@ -185,6 +193,7 @@ final class ClientSession extends Session {
   }
 
   private void startLoad(long requestId, Load load, long sentTid) {
+    activity.readCount++;
     Refused refusal =
         ImportGuard.findRefusal(load, context.environment().store(), context.state().get());
     if (refusal == null) {
@@ -238,6 +247,7 @@ final class ClientSession extends Session {
     // A snapshot under this ping's lease includes every commit that is published now.
     pinnedTid = Math.min(ping.oldestSnapshotTid(), context.tail().getLastTid());
     lastPingNanos = getNanos();
+    lag.recordPing(ping.watermark(), context.tail().getLastTid(), lastPingNanos);
     // The first pong ends a client's outage, so it is always urgent.
     long round = context.barriers().request(ping.urgent() || cursor == null);
     if (pings.isEmpty() && cursor != null) {
@@ -359,6 +369,11 @@ final class ClientSession extends Session {
 
   @Override
   void sendReply(long requestId, Message reply) {
+    if (reply instanceof Message.Saved) {
+      activity.commitCount++;
+    } else if (reply instanceof Message.Conflict) {
+      activity.conflictCount++;
+    }
     if (cursor != null && reply instanceof PrimaryReply outcome && outcome.requiredTid() > 0) {
       cursor.sendAfter(outcome.requiredTid(), requestId, reply);
     } else {
@@ -397,9 +412,22 @@ final class ClientSession extends Session {
         handshake.getProductVersion(),
         getSite(),
         connection.getRemoteAddress(),
-        cursor == null ? 0 : cursor.getSentTid(),
         lastPing.watermark(),
-        Math.min(lastPing.oldestSnapshotTid(), lastPing.watermark()));
+        Math.min(lastPing.oldestSnapshotTid(), lastPing.watermark()),
+        lag.getMillis(context.tail().getLastTid(), getNanos()),
+        activity.computeRates(getNanos()));
+  }
+
+  boolean hasNameOrAddress(String nameOrAddress) {
+    return nameOrAddress.equals(handshake.getClientName())
+        || nameOrAddress.equals(connection.getRemoteAddress());
+  }
+
+  /** Makes the client end its snapshots and reconnect. */
+  void disconnectForOperator() {
+    connection.send(0, new Message.Goodbye(ErrorCode.DISCONNECTED, "An operator requested it"));
+    connection.flush();
+    connection.getScheduler().schedule(DISCONNECT_DELAY_NANOS, connection::close);
   }
 
   private long getNanos() {

@@ -4,14 +4,15 @@ package dev.tidemark.server.session;
  * One connected client.
  *
  * @param version the release of its library
- * @param sentTid the last invalidation written to its socket
- * @param watermark the last one that it reported as applied
+ * @param watermark the last invalidation that it reported as applied
+ * @param lagMillis see {@link ClientLag}
  */
 public record ClientStatus(
     String name,
     String version,
     String site,
     String address,
-    long sentTid,
     long watermark,
-    long oldestSnapshotTid) {}
+    long oldestSnapshotTid,
+    long lagMillis,
+    ClientRates rates) {}

@@ -102,6 +102,18 @@ public final class SessionGroup {
         () -> clients.stream().map(ClientSession::getStatus).toList(), scheduler);
   }
 
+  /** Disconnects the clients with that name or address, and returns their last statuses. */
+  public CompletableFuture<List<ClientStatus>> disconnectClients(String nameOrAddress) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<ClientSession> selected =
+              clients.stream().filter(client -> client.hasNameOrAddress(nameOrAddress)).toList();
+          selected.forEach(ClientSession::disconnectForOperator);
+          return selected.stream().map(ClientSession::getStatus).toList();
+        },
+        scheduler);
+  }
+
   public void close() {
     scheduler.execute(
         () -> {
@@ -162,6 +174,8 @@ public final class SessionGroup {
     }
     awaitingBarrier.forEach(client -> client.sendKeepAliveIfWaiting(TICK_NANOS / 2));
     clients.forEach(ClientSession::sendProgressIfReading);
+    long nowNanos = scheduler.getNanos();
+    clients.forEach(client -> client.activity.sampleIfDue(nowNanos));
     pinnedTid =
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =

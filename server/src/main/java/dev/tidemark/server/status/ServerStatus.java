@@ -68,6 +68,9 @@ public record ServerStatus(
   /** Answered with an array of {@link ClientStatus}. */
   public static final String CLIENTS_COMMAND = "clients";
 
+  /** Takes a name or an address in UTF-8. Answered with the {@link ClientStatus} of each match. */
+  public static final String DISCONNECT_COMMAND = "disconnect";
+
   /** Answered with an array of {@link ConflictStatistics.ContendedObject}. */
   public static final String CONFLICTS_COMMAND = "conflicts";
 

@@ -1,19 +1,22 @@
 package dev.tidemark.server.commit.validation;
 
+import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message.Conflict;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The most contended objects that this server has seen as the primary. Thread-safe. */
 public final class ConflictStatistics {
   private static final int MAX_OBJECTS = 1024;
   private static final int MAX_LABELS = 16_384;
 
-  /** An object's conflict count, with the commit labels of its latest conflict. */
-  public record ContendedObject(long oid, long count, String loserLabel, String winnerLabel) {}
+  /** An object's conflict count, with the commit labels and the map key of its latest conflict. */
+  public record ContendedObject(
+      long oid, long count, String loserLabel, String winnerLabel, byte @Nullable [] key) {}
 
   private final Map<Long, ContendedObject> objects = new HashMap<>();
   private final LinkedHashMap<Long, String> labelsByTid = new LinkedHashMap<>();
@@ -33,7 +36,8 @@ public final class ConflictStatistics {
       ContendedObject previous = objects.get(oid);
       String winnerLabel = labelsByTid.getOrDefault(conflict.currentTids()[index], "");
       long count = previous == null ? 1 : previous.count() + 1;
-      objects.put(oid, new ContendedObject(oid, count, loserLabel, winnerLabel));
+      byte[] key = MapKey.findKey(conflict.keys(), oid);
+      objects.put(oid, new ContendedObject(oid, count, loserLabel, winnerLabel, key));
     }
     if (objects.size() > MAX_OBJECTS) {
       List<ContendedObject> kept = getMostContended(MAX_OBJECTS / 2);

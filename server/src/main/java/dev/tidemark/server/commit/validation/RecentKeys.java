@@ -193,19 +193,53 @@ public final class RecentKeys {
     return 0;
   }
 
+  /**
+   * Returns a key on which {@code map} conflicts with the write at {@code conflictTid}, a result of
+   * {@link #findConflictTid}. Returns null if either of them wrote the whole map.
+   */
+  byte @Nullable [] findConflictKey(MapFootprint map, long snapshotTid, long conflictTid) {
+    for (Generation generation : generations) {
+      if (generation.lastTid < conflictTid) {
+        break;
+      }
+      MapHistory history = generation.maps.get(map.rootOid());
+      if (history == null) {
+        continue;
+      }
+      for (int index = 0; index < map.keyIds().length; index++) {
+        if (findKeyTid(generation, history, map, index, snapshotTid) == conflictTid) {
+          return map.write().operations().getKey(index);
+        }
+      }
+      for (RecordedWrite write : history.writes.reversed()) {
+        if (write.tid() == conflictTid) {
+          return map.write().findCheckedKey(write.operations());
+        }
+      }
+    }
+    return null;
+  }
+
   private static long findKeyConflict(
       Generation generation, MapHistory history, MapFootprint map, long snapshotTid) {
     long tid = 0;
     for (int index = 0; index < map.keyIds().length; index++) {
-      if (!generation.mayContainKey(map.keyIds()[index])) {
-        continue;
-      }
-      tid = Math.max(tid, generation.keyTids.get(map.keyIds()[index]));
-      if (history.lastAdditionTid > snapshotTid && !map.isAddition(index)) {
-        tid = Math.max(tid, generation.keyTids.get(~map.keyIds()[index]));
-      }
+      tid = Math.max(tid, findKeyTid(generation, history, map, index, snapshotTid));
     }
     return tid;
+  }
+
+  /** Returns the last TID at which a write conflicts with the operation {@code index}, or 0. */
+  private static long findKeyTid(
+      Generation generation, MapHistory history, MapFootprint map, int index, long snapshotTid) {
+    long keyId = map.keyIds()[index];
+    if (!generation.mayContainKey(keyId)) {
+      return 0;
+    }
+    long tid = generation.keyTids.get(keyId);
+    return history.lastAdditionTid > snapshotTid && !map.isAddition(index)
+        ? Math.max(tid, generation.keyTids.get(~keyId))
+        : tid;
   }
 
   private static long findRangeConflict(MapHistory history, MapFootprint map, long snapshotTid) {

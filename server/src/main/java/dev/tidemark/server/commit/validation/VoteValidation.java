@@ -2,6 +2,7 @@ package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
@@ -13,7 +14,9 @@ import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ final class VoteValidation {
   private final RecentKeys recentKeys;
   private final LongArrayList conflictOids = new LongArrayList();
   private final LongArrayList conflictTids = new LongArrayList();
+  private final List<MapKey> conflictKeys = new ArrayList<>(0);
   private long winnerTid;
   private boolean cacheFault;
 
@@ -119,7 +123,11 @@ final class VoteValidation {
     return conflictOids.isEmpty()
         ? refusal
         : new Conflict(
-            conflictOids.toLongArray(), conflictTids.toLongArray(), cacheFault, winnerTid);
+            conflictOids.toLongArray(),
+            conflictTids.toLongArray(),
+            cacheFault,
+            winnerTid,
+            conflictKeys);
   }
 
   /** Adds the conflicts of a map write (M1), and returns its refusal or null. */
@@ -141,6 +149,7 @@ final class VoteValidation {
     }
     if (conflictTid > vote.snapshotTid()) {
       addConflict(rootOid, conflictTid);
+      addConflictKey(map, conflictTid);
     }
     if (rootTid < 0) {
       return new Refused(
@@ -204,6 +213,15 @@ final class VoteValidation {
     if (conflictOids.size() < Limits.MAX_REQUEST_OIDS) {
       conflictOids.add(oid);
       conflictTids.add(tid);
+    }
+  }
+
+  private void addConflictKey(MapFootprint map, long conflictTid) {
+    if (conflictKeys.size() < MapKey.MAX_KEYS_PER_CONFLICT) {
+      byte[] key = recentKeys.findConflictKey(map, vote.snapshotTid(), conflictTid);
+      if (key != null) {
+        conflictKeys.add(new MapKey(map.rootOid(), key));
+      }
     }
   }
 }
