@@ -165,7 +165,7 @@ class RollingUpgradeTest {
     Throwable failure = serversById.get(2).getFailure().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     assertThat(failure)
         .hasMessageContainingAll("has format level " + NEW_LEVEL, "supports up to " + OLD_LEVEL)
-        .hasStackTraceContaining("CopyVerifier");
+        .hasStackTraceContaining("CopyReceiver");
     assertThat(cluster.getDataDirectory(2).resolve("identity.toml"))
         .content()
         .contains("format_version = " + OLD_LEVEL);
