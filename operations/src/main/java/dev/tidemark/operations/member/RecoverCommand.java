@@ -11,6 +11,7 @@ import dev.tidemark.server.config.SupersededServers;
 import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.server.directory.InPlaceRecovery;
 import dev.tidemark.server.directory.NewClusterOptions;
+import dev.tidemark.server.directory.ParentCluster;
 import dev.tidemark.server.directory.SurvivorRecovery;
 import dev.tidemark.server.status.ServerStatus;
 import java.io.IOException;
@@ -78,7 +79,9 @@ final class RecoverCommand extends OfflineCommand {
       return createSuccessor(config, directory, lostMembers, () -> {});
     }
     if (!directory.hasInterruptedRecovery()) {
-      checkRemainingVoters(config, directory, Set.of(config.getSelf().id()));
+      discardedVoters.checkRemainingVoters(
+          ParentCluster.readFrom(getConfigFile(), directory).lastMembers(),
+          Set.of(config.getSelf().id()));
     }
     checkAuthority(config);
     try (MarkerExpiryWait wait = startExpiryWait(config, lostMembers)) {
@@ -89,26 +92,22 @@ final class RecoverCommand extends OfflineCommand {
   private String recoverSurvivor(ServerConfig config, DataDirectory directory) throws IOException {
     SurvivorRecovery recovery = new SurvivorRecovery(getConfigFile(), directory);
     SurvivorSteps steps = new SurvivorSteps(getConfigFile(), directory, cluster);
+    String damageWarning = "";
     if (!recovery.isCommitted()) {
-      List<Member> formerMembers = steps.listFormerMembers(config);
+      ParentCluster parent = steps.readParentCluster();
+      damageWarning = steps.inspectLog(config);
+      List<Member> formerMembers = parent.listKnownMembers();
       SurvivingVoters voters =
           SurvivingVoters.selectVoters(cluster.createMembers(), formerMembers, config.getSelf());
       CertificateAuthority authority = steps.findAuthority(config, voters);
-      dataLoss.checkAccepted(voters.describeMembers() + SURVIVORS_RISK, config, directory);
-      checkRemainingVoters(config, directory, voters.listSurvivorIds());
-      try (MarkerExpiryWait wait = startExpiryWait(config, formerMembers)) {
+      dataLoss.checkAccepted(
+          voters.describeMembers() + SURVIVORS_RISK + damageWarning, config, directory);
+      discardedVoters.checkRemainingVoters(parent.lastMembers(), voters.listSurvivorIds());
+      try (MarkerExpiryWait wait = startExpiryWait(parent.config(), formerMembers)) {
         recovery.commitFork(voters.members(), formerMembers, authority, wait::waitForExpiry);
       }
     }
-    return steps.describeResult(recovery.installFork());
-  }
-
-  private void checkRemainingVoters(
-      ServerConfig config, DataDirectory directory, Set<Integer> recoveredIds) throws IOException {
-    try (OfflineLog log = directory.openOfflineLog(config)) {
-      List<Member> members = log.getMembers().isEmpty() ? config.getMembers() : log.getMembers();
-      discardedVoters.checkRemainingVoters(members, recoveredIds);
-    }
+    return steps.describeResult(recovery.installFork()) + damageWarning;
   }
 
   private MarkerExpiryWait startExpiryWait(ServerConfig config, List<Member> members) {

@@ -1,6 +1,5 @@
 package dev.tidemark.operations.member;
 
-import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
@@ -10,32 +9,35 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.server.directory.NewClusterOptions;
+import dev.tidemark.server.directory.ParentCluster;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checks and messages of {@code member recover --servers}, which each survivor runs in place.
  */
 record SurvivorSteps(Path configFile, DataDirectory directory, NewClusterOptions options) {
-  /**
-   * Refuses a directory whose log cannot found a cluster, and returns the old cluster's members.
-   */
-  List<Member> listFormerMembers(ServerConfig config) throws IOException {
+  /** Refuses a directory that cannot be forked, and returns the cluster that it was a member of. */
+  ParentCluster readParentCluster() throws IOException {
     if (options.hasSettings()) {
       throw new CommandException(
           ExitCode.USAGE,
           "Without --directory, each server keeps its settings; omit --set, --sites, --tls and --insecure");
     }
-    if (directory.getIdentity().kind() != ClusterKind.REPLICATED) {
+    ParentCluster parent = ParentCluster.readFrom(configFile, directory);
+    if (!parent.replicated()) {
       throw new CommandException(
           ExitCode.USAGE,
           "%s is not known to belong to a replicated cluster; omit --servers, or add --directory"
               .formatted(directory.getPath()));
     }
+    return parent;
+  }
+
+  /** Refuses a log that cannot found a cluster. Returns a warning if it is damaged, or else "". */
+  String inspectLog(ServerConfig config) throws IOException {
     try (OfflineLog log = directory.openOfflineLog(config)) {
       if (log.isJoining()) {
         throw new CommandException(
@@ -43,10 +45,10 @@ record SurvivorSteps(Path configFile, DataDirectory directory, NewClusterOptions
             "The log in %s is empty or has never caught up. Leave this server out of --servers"
                 .formatted(directory.getLogDirectory()));
       }
-      // The log's addresses come first, because the configuration may be outdated.
-      return Stream.concat(log.getMembers().stream(), config.getMembers().stream())
-          .distinct()
-          .toList();
+      return log.isComplete()
+          ? ""
+          : "%nThe log of server %s is damaged or incomplete. The commits from the damage on are lost, unless another survivor has them."
+              .formatted(config.getSelf().id());
     }
   }
 

@@ -94,6 +94,9 @@ class SiteLossTest {
     List<Path> storeFiles = FileTrees.listFiles(objects);
     long missCount = reader.getStatistics().missCount();
 
+    // A mistyped address and a list that is too short are corrected by a repetition.
+    recoverServer(3, formatAddresses(3, 5) + ",127.0.0.1:1");
+    recoverServer(5, formatAddresses(5));
     recoverServer(3, formatAddresses(3, 4, 5));
     recoverServer(4, formatAddresses(5, 4, 3));
     recoverServer(5, formatAddresses(4, 3, 5));
@@ -142,9 +145,12 @@ class SiteLossTest {
     assertThatThrownBy(() -> TestCluster.restartServer(cluster, 3))
         .hasMessageContaining("was interrupted");
     FileTrees.deleteTree(obstacle.getParent());
-    recoverServer(3, servers);
+    assertThat(runRecover(ExitCode.SUCCESS, 3, servers)).doesNotContain("damaged");
     assertThat(runRecover(ExitCode.USAGE, 3, servers)).contains("already belongs");
-    recoverServer(4, servers);
+    FileTrees.listFiles(cluster.getDataDirectory(4).resolve("log")).stream()
+        .filter(file -> file.getFileName().toString().startsWith("segment-"))
+        .forEach(FileTrees::deleteTree);
+    assertThat(runRecover(ExitCode.SUCCESS, 4, servers)).contains("The log of server 4 is damaged");
     Path former = FileTrees.listEntries(data.resolve("recovered")).getFirst();
     Files.move(former.resolve("server-5"), cluster.getDirectory().getServerDirectory(5));
     startServers(3, 4, 5);

@@ -241,9 +241,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private static OfflineLog openOfflineLog(ServerConfig config, ReplicatedState checkpoint)
       throws IOException {
+    return openOfflineLog(config, config.getDataDirectory().resolve(LOG_DIRECTORY), checkpoint);
+  }
+
+  static OfflineLog openOfflineLog(
+      ServerConfig config, Path logDirectory, ReplicatedState checkpoint) throws IOException {
     return new OfflineLog(
-        config.createLogSettings(
-            config.getDataDirectory().resolve(LOG_DIRECTORY), ClusterKind.REPLICATED, false, null),
+        config.createLogSettings(logDirectory, ClusterKind.REPLICATED, false, null),
         checkpoint.getPosition());
   }
 

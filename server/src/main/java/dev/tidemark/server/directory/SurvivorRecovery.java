@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,9 @@ public final class SurvivorRecovery {
               .formatted(config.getSelf().id(), clusterId));
     }
     List<Member> others =
-        formerMembers.stream().filter(member -> !member.isSameServer(config.getSelf())).toList();
+        Stream.concat(formerMembers.stream(), config.getMembers().stream())
+            .filter(member -> !member.isSameServer(config.getSelf()))
+            .toList();
     Map<String, String> settings = new TreeMap<>(ConfigFile.read(configFile).settings());
     settings.put(Settings.CLUSTER_ID.name(), clusterId.toString());
     config

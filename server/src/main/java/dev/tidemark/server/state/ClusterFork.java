@@ -42,9 +42,11 @@ public final class ClusterFork {
    */
   public static boolean isPending(ReplicatedLog log, ReplicatedState state) {
     UUID clusterId = log.findClusterId();
-    return clusterId != null
-        && isForkId(clusterId)
-        && !clusterId.equals(state.identity.clusterId());
+    return clusterId != null && isPending(clusterId, state);
+  }
+
+  public static boolean isPending(UUID clusterId, ReplicatedState state) {
+    return isForkId(clusterId) && !clusterId.equals(state.identity.clusterId());
   }
 
   /** Returns the command that follows {@code state}, which must cover every earlier entry. */
