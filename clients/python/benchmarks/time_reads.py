@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import itertools
 import logging
+import multiprocessing
 import random
 import tempfile
 import time
@@ -20,6 +21,7 @@ import ZODB
 from BTrees.IOBTree import IOBTree
 from compare_zeo import System, start_tidemark, start_zeo
 from persistent.mapping import PersistentMapping
+from ZODB.interfaces import IStorage
 
 _OBJECTS_PER_COMMIT = 10
 _BATCH_SIZE = 100
@@ -98,6 +100,17 @@ def _create_jobs(database: ZODB.DB, oids: list[bytes]) -> dict[str, Job]:
     }
 
 
+def _write_steadily(open_storage: Callable[[int], IStorage], commit_rate: float) -> None:
+    connection = ZODB.DB(open_storage(1)).open()
+    mapping = PersistentMapping()
+    connection.add(mapping)
+    start = time.monotonic()
+    for commit_count in itertools.count(1):
+        mapping["count"] = commit_count
+        transaction.commit()
+        time.sleep(max(0, start + commit_count / commit_rate - time.monotonic()))
+
+
 @contextlib.contextmanager
 def _prepare_jobs(
     start: Callable[[Path], contextlib.AbstractContextManager[System]], options: argparse.Namespace
@@ -107,7 +120,15 @@ def _prepare_jobs(
         start(Path(directory)) as system,
         contextlib.closing(ZODB.DB(system.open_storage(0))) as database,
     ):
-        yield _create_jobs(database, _populate(database, options.objects, options.payload_bytes))
+        jobs = _create_jobs(database, _populate(database, options.objects, options.payload_bytes))
+        with multiprocessing.get_context("spawn").Pool(1) as writers:
+            if options.commit_rate:
+                writer = writers.apply_async(
+                    _write_steadily, (system.open_storage, options.commit_rate)
+                )
+            yield jobs
+            if options.commit_rate and writer.ready():
+                writer.get()  # It ends only with an error.
 
 
 def _measure_job(job: Job, seconds: float) -> str:
@@ -124,6 +145,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--objects", type=int, default=4_000, help="a multiple of 100")
     parser.add_argument("--payload-bytes", type=int, default=1024)
+    parser.add_argument("--commit-rate", type=float, default=0, help="of another process, per s")
     parser.add_argument("--seconds", type=float, default=1)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()

@@ -7,14 +7,16 @@ import stat
 import time
 
 import pytest
+import ZODB
 from helpers import call_in_child, open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.utils import maxtid, p64
 
-from tidemark_zodb import UnavailableError, shared_records, transport
+from tidemark_zodb import UnavailableError, agent, shared_records, transport
 from tidemark_zodb.agent import NO_SNAPSHOT, VoteOptions, Write
 from tidemark_zodb.metadata import CommitDetails
 from tidemark_zodb.records import decode_record, encode_record
+from tidemark_zodb.revisions import RevisionReader
 
 
 @pytest.fixture
@@ -181,3 +183,18 @@ def test_socket_serves_without_the_agents_own_table(create_deployment, long_gran
             _, root = open_connection(database)
             assert [reload_page(root), reload_page(root)] == [value, value]
         shutil.copy(tmp_path / "old", table_path)
+
+
+def test_snapshot_is_pinned_again_and_a_mount_is_noticed(deployment, long_grants, opcodes):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database, explicit=True)
+        with manager:
+            assert not root
+        opcodes.clear()
+        with manager:
+            assert bytes(opcodes) == agent._PIN
+        assert bytes(opcodes) == agent._PIN + agent._RELEASE
+
+        ZODB.DB(None, databases=database.databases, database_name="other")
+        manager.begin()
+        assert RevisionReader(database.storage._pool).load_state().is_mounted

@@ -21,21 +21,18 @@ class ActiveBlobs:
     """
 
     def __init__(self) -> None:
-        self._oids: set[bytes] = set()
-
-    def is_empty(self) -> bool:
-        return not self._oids
+        self.oids: set[bytes] = set()
 
     def add_oid(self, oid: bytes) -> None:
-        self._oids.add(oid)
+        self.oids.add(oid)
 
     def deactivate_blobs(self, connection: Connection) -> None:
-        for oid in list(self._oids):
+        for oid in list(self.oids):
             blob = connection._cache.get(oid)
             if blob is not None:
                 blob._p_deactivate()  # It stays active while it has an open file.
             if blob is None or blob._p_changed is None:
-                self._oids.discard(oid)
+                self.oids.discard(oid)
 
 
 def load_blob_path(

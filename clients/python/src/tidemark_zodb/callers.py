@@ -31,10 +31,9 @@ def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
     return None if frame is None else frame.f_locals["self"]
 
 
-def is_followed_by_begin() -> bool:
-    """Return whether the caller of ``afterCompletion`` starts the next transaction at once."""
-    frame = sys._getframe(2)
-    return frame.f_code is _AFTER_COMPLETION and not frame.f_locals["self"].explicit_transactions
+def is_followed_by_begin(connection: Connection) -> bool:
+    """Return whether ``connection`` calls ``afterCompletion`` to start the next transaction."""
+    return sys._getframe(2).f_code is _AFTER_COMPLETION and not connection.explicit_transactions
 
 
 def list_callers_with(method_name: str, below: Callable[..., object]) -> list[Any]:

@@ -2,7 +2,6 @@
 
 import contextlib
 
-from ZODB import DB
 from ZODB.Connection import Connection
 from ZODB.POSException import POSError
 
@@ -11,13 +10,9 @@ from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.revisions import RevisionReader
 
 
-def is_newly_mounted(pool: ConnectionPool, database: DB | None) -> bool:
-    return database is not None and len(database.databases) != 1 and not pool.endpoint.is_mounted
-
-
 def record_mount(pool: ConnectionPool, connection: Connection, is_read_only: bool) -> None:
     """It never raises. If the state cannot be written now, this process's next commit writes it."""
-    if not is_newly_mounted(pool, connection.db()):
+    if pool.endpoint.is_mounted or len(connection.db().databases) == 1:
         return
     pool.endpoint.is_mounted = True
     with contextlib.suppress(POSError):

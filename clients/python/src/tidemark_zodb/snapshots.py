@@ -25,8 +25,8 @@ class SnapshotTracker:
         self._server_sync = server_sync
         self.snapshot = NO_SNAPSHOT
         self.shared_records = SharedRecords(pool.endpoint.socket_path)
-        # Whether nothing is recorded for the next transaction, and loads need not be recorded.
-        self._is_clean = False
+        # Whether the transaction has started completely, and no commit has begun since.
+        self.is_clean = False
         self._is_pinned = False
         self.was_polled = False
         self._is_advancing = False
@@ -55,7 +55,7 @@ class SnapshotTracker:
 
     def _mark_dirty(self) -> None:
         self.shared_records.revoke_grant()
-        self._is_clean = False
+        self.is_clean = False
 
     def advance(self, wait_for_agent: bool, connection: Connection | None) -> list[bytes] | None:
         """Take a new snapshot for ``connection``. Return the invalidated OIDs, or None for all.
@@ -84,7 +84,7 @@ class SnapshotTracker:
         self._is_advancing = False
         oids = self._apply_invalidations(connection)
         if snapshot != NO_SNAPSHOT and not self._is_advancing:
-            self._is_clean = True
+            self.is_clean = True
             self.shared_records.record_grant(snapshot, get_agent_id(snapshot), request_time)
         return oids
 
@@ -118,7 +118,7 @@ class SnapshotTracker:
         def load_version(connection: AgentConnection) -> Version:
             request_time = clock_gettime(CLOCK)
             version = connection.load(oid, snapshot)
-            if self._is_clean:
+            if self.is_clean:
                 self.shared_records.record_grant(snapshot, connection.agent_id, request_time)
             return version
 

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from typing import IO, Any
 
 from transaction.interfaces import TransientError
-from ZODB import DB, interfaces
+from ZODB import interfaces
 from ZODB.blob import BlobFile, is_blob_record
 from ZODB.Connection import Connection, TransactionMetaData
 from ZODB.POSException import (
@@ -35,7 +35,7 @@ from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
 from tidemark_zodb.iteration import CurrentRecords, Transaction, open_iterator
 from tidemark_zodb.metadata import encode_details
-from tidemark_zodb.mounts import is_newly_mounted, record_mount
+from tidemark_zodb.mounts import record_mount
 from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.packing import ReferenceFinder, pack_database
 from tidemark_zodb.pool import ConnectionPool, Endpoint
@@ -103,7 +103,7 @@ class TidemarkStorage:
         self._wrapping = Wrapping()
         self._reads_snapshots = False
         self._is_explicit_begin = True
-        self._database: DB | None = None
+        self._connection: Connection | None = None
         self._checks_pickles = False
         # The wrapper whose blob methods this instance's connection does not call.
         self._bypassed_blob_wrapper: object = None
@@ -144,6 +144,7 @@ class TidemarkStorage:
         self._abort_commits()
         self._current_records.close()
         self._shared_records.close()
+        self._connection = None
         self._pool.close()
 
     release = close
@@ -158,9 +159,11 @@ class TidemarkStorage:
 
     def poll_invalidations(self) -> list[bytes] | None:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
+        connection = self._connection
         if (
-            self._active_blobs.is_empty()
-            and not is_newly_mounted(self._pool, self._database)
+            connection is not None
+            and not self._active_blobs.oids
+            and (len(connection._db.databases) == 1 or self._pool.endpoint.is_mounted)
             and self._snapshots.keep_snapshot()
         ):
             return []
@@ -176,7 +179,7 @@ class TidemarkStorage:
             if connection._storage is self and not isinstance(owner, TidemarkStorage):
                 self._bypassed_blob_wrapper = owner
         if connection is not None:
-            self._database = connection.db()
+            self._connection = connection
             record_mount(self._pool, connection, self.isReadOnly())
             self._active_blobs.deactivate_blobs(connection)
         return self._snapshots.advance(self._is_explicit_begin, connection)
@@ -189,8 +192,9 @@ class TidemarkStorage:
         return self._snapshots.require_snapshot() if self._reads_snapshots else NO_SNAPSHOT
 
     def afterCompletion(self) -> None:
-        self._abort_commits()
-        if not is_followed_by_begin():
+        if not self._snapshots.is_clean:
+            self._abort_commits()
+        if self._connection is None or not is_followed_by_begin(self._connection):
             self._snapshots.release_snapshot()
 
     # Reads.
