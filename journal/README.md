@@ -104,6 +104,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Backups of 1.5 TB, on another site](backup-storage.md)
 - [Backups that restore, and imports that are never half served](archive-integrity.md)
 - [ZODB on Tidemark](zodb.md)
+- [ZODB reads from shared memory](zodb-shared-memory.md)
 - [Blobs, undo, pack and copies for ZODB](zodb-features.md)
 - [ZODB under forks, signals and restarts](zodb-failures.md)
 

@@ -54,9 +54,8 @@ client was slower than on ZEO: 241 against 272 adds and 1,706 against 2,257 cold
   committing; one run had logged "new last tid must be greater than previous one". All clients now
   connect before any writes.
 
-Warm reads stay three to nine times slower than ZEO's, whose cache is inside each process. That is the
-price of one cache and one implementation for each host. Removing it would take reading the agent's
-cache through shared memory, and so a second implementation of its validation. Not tried: returning
+Warm reads were three to nine times slower than ZEO's, whose cache is inside each process, until workers
+[read from shared memory](zodb-shared-memory.md). Not tried: returning
 only the changed OIDs that a worker has loaded. Each of 400 writers now receives every other
 writer's OIDs, which probably explains why they commit less than 40 do.
 

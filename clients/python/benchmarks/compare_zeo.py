@@ -131,7 +131,7 @@ def _write(
                         mapping["data"] = os.urandom(_PAYLOAD_BYTES)
             return 1
 
-        mappings = create(2 * min(10_000, 100_000 // options.client_count))
+        mappings = create(min(options.objects, 200_000 // options.client_count))
         _repeat(update, options.seconds)  # Warms the servers up.
         measurements = [_repeat(add, options.seconds), _repeat(update, options.seconds)]
         _barrier.wait()  # Disconnections must not slow the other clients.
@@ -209,6 +209,7 @@ def measure_round_trips(socket_path: str) -> tuple[float, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--clients", type=int, nargs="+", default=[1, 40, 400])
+    parser.add_argument("--objects", type=int, default=20_000, help="of each client, at most")
     parser.add_argument("--objects-per-commit", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=5)
     options = parser.parse_args()
