@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReadTransaction extends AutoCloseable {
   long getSnapshotTid();
 
+  /** Returns its reads, round trips and waits so far. It may also be called after the end. */
+  TransactionStatistics getStatistics();
+
   /** Returns the client's cache generation when this transaction began. */
   long getCacheGeneration();
 

@@ -251,6 +251,9 @@ public interface TidemarkClient extends AutoCloseable {
 
   ClientStatistics getStatistics();
 
+  /** Reports every later wait of a transaction to {@code listener}, until the client is closed. */
+  void addWaitListener(WaitListener listener);
+
   /** Checkpoints the cache and disconnects. Open transactions fail. */
   @Override
   void close();

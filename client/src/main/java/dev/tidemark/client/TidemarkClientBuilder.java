@@ -45,6 +45,7 @@ public final class TidemarkClientBuilder {
   private Duration unavailableTimeout = Duration.ofSeconds(10);
   private Duration commitTimeout = Duration.ofSeconds(30);
   private Duration retryTimeout = Duration.ofSeconds(30);
+  private Duration slowTransactionThreshold = Duration.ZERO;
   private boolean reservations = true;
   private boolean dedicatedThread;
   private @Nullable Boolean discoverServers;
@@ -200,6 +201,16 @@ public final class TidemarkClientBuilder {
     return this;
   }
 
+  /**
+   * Logs a warning with the {@link TransactionStatistics} of each transaction that takes this long,
+   * up to 10 a second. Default: zero, for no log, since only the application knows which of its
+   * transactions should be short (journal/diagnosis.md).
+   */
+  public TidemarkClientBuilder slowTransactionThreshold(Duration threshold) {
+    slowTransactionThreshold = checkRange("slowTransactionThreshold", threshold, Duration.ZERO);
+    return this;
+  }
+
   /** Sets whether {@code run} reserves contended objects before it retries. Default: true. */
   public TidemarkClientBuilder reservations(boolean enabled) {
     reservations = enabled;
@@ -271,7 +282,12 @@ public final class TidemarkClientBuilder {
         new BlockingClient(
             core,
             new BlockingClient.Options(
-                isolation, priority, retryTimeout, reservations, cacheSizeBytes),
+                isolation,
+                priority,
+                retryTimeout,
+                reservations,
+                cacheSizeBytes,
+                slowTransactionThreshold),
             listeners,
             releaseResources);
     try {

@@ -162,6 +162,9 @@ public interface Transaction extends ReadTransaction {
    */
   <T> T getOrCreateAttachment(Class<T> type, Supplier<T> factory);
 
+  /** Sets what names objects and keys in the message of a conflict. The typed layer sets one. */
+  void setConflictNamer(ConflictException.SubjectNamer namer);
+
   /**
    * For the typed layer and imports only. Runs {@code writes}, which may change the parts of
    * indexed collections, and must keep their indexes exact. The objects that they store get {@code

@@ -7,6 +7,7 @@ import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TransactionStatistics;
 import dev.tidemark.protocol.Limits;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -58,6 +59,11 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
     this.database = database;
     this.transaction = transaction;
     generation = transaction.getCacheGeneration();
+  }
+
+  /** See {@link ReadTransaction#getStatistics}. */
+  public TransactionStatistics getStatistics() {
+    return transaction.getStatistics();
   }
 
   public long getSnapshotTid() {

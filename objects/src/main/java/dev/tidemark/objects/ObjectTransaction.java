@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectTransaction extends ObjectSnapshot {
   final FieldLossCheck fieldLossCheck;
   private final Transaction transaction;
+  private final ConflictNames conflictNames;
 
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
   private boolean allocationCheckScheduled;
@@ -48,6 +49,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
     this.transaction = transaction;
+    conflictNames = new ConflictNames(database);
+    transaction.setConflictNamer(conflictNames);
     fieldLossCheck =
         transaction.getOrCreateAttachment(
             FieldLossCheck.class, () -> new FieldLossCheck(database, transaction));
@@ -329,6 +332,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     References references = References.of(encoded.referencedOids());
     writer.runWrite(
         this, value, encoded.data(), () -> transaction.store(oid, encoded.data(), references));
+    conflictNames.recordWrite(oid, writer.getMembership());
     writeCount++;
     objectBytes += encoded.data().length;
   }
@@ -365,6 +369,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   void deleteAt(long oid, ObjectWriter writer) {
     writer.runWrite(this, null, null, () -> transaction.delete(oid));
+    conflictNames.recordWrite(oid, writer.getMembership());
     writeCount++;
   }
 

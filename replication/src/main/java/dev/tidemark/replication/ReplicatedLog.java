@@ -3,6 +3,7 @@ package dev.tidemark.replication;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A consensus log of opaque entries, with its own files, port and membership. Thread-safe. */
@@ -46,6 +47,9 @@ public interface ReplicatedLog extends AutoCloseable {
   default boolean isDegraded() {
     return false;
   }
+
+  /** Has {@code nanosConsumer} learn the duration of each synchronous write to the log's files. */
+  default void attachSyncHistogram(LongConsumer nanosConsumer) {}
 
   List<Member> getMembers();
 

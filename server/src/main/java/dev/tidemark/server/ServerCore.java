@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
+import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.commit.CommitContext;
 import dev.tidemark.server.commit.LockStorage;
@@ -312,6 +313,10 @@ public final class ServerCore {
 
   public Spool getSpool() {
     return commitContext.spool();
+  }
+
+  public ReplicatedLog getLog() {
+    return environment.log();
   }
 
   public ConflictStatistics getConflicts() {

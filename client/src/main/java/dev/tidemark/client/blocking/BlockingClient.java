@@ -15,9 +15,11 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.OidClaim;
 import dev.tidemark.client.core.ReservationPlan;
+import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ClusterIdentity;
@@ -49,11 +51,13 @@ public final class BlockingClient implements TidemarkClient {
       Priority priority,
       Duration retryTimeout,
       boolean reservations,
-      long cacheSizeBytes) {}
+      long cacheSizeBytes,
+      Duration slowTransactionThreshold) {}
 
   private final ClientCore core;
   private final Options options;
   private final Listeners listeners;
+  private final TransactionMonitor monitor;
   private final Runnable releaseResources;
   private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -63,6 +67,7 @@ public final class BlockingClient implements TidemarkClient {
     this.core = core;
     this.options = options;
     this.listeners = listeners;
+    this.monitor = new TransactionMonitor(options.slowTransactionThreshold());
     this.releaseResources = releaseResources;
   }
 
@@ -104,7 +109,7 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public <R extends @Nullable Object> R runIndependently(TransactionFunction<Transaction, R> body) {
-    return new TransactionRunner(core, options.retryTimeout())
+    return new TransactionRunner(core, options.retryTimeout(), monitor)
         .run(this::begin, body, options.reservations(), runningAttempt);
   }
 
@@ -113,7 +118,7 @@ public final class BlockingClient implements TidemarkClient {
     if (runningAttempt.isBound() && runningAttempt.get().isUndecided()) {
       return body.apply(runningAttempt.get());
     }
-    return new TransactionRunner(core, options.retryTimeout()).read(this::beginRead, body);
+    return new TransactionRunner(core, options.retryTimeout(), monitor).read(this::beginRead, body);
   }
 
   @Override
@@ -262,6 +267,11 @@ public final class BlockingClient implements TidemarkClient {
   }
 
   @Override
+  public void addWaitListener(WaitListener listener) {
+    monitor.addListener(Objects.requireNonNull(listener));
+  }
+
+  @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
       try {
@@ -275,13 +285,36 @@ public final class BlockingClient implements TidemarkClient {
   }
 
   private BlockingTransaction openTransaction(CompletableFuture<SnapshotPoint> point) {
+    long waitNanos = measureWait(point);
     WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
     snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
     snapshot.setBatch(options.priority() == Priority.BATCH);
-    return new BlockingTransaction(core, snapshot);
+    return addSnapshotWait(new BlockingTransaction(core, snapshot, monitor), snapshot, waitNanos);
   }
 
   private BlockingReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
-    return new BlockingReadTransaction(core, core.openSnapshot(Futures.await(point)));
+    long waitNanos = measureWait(point);
+    Snapshot snapshot = core.openSnapshot(Futures.await(point));
+    return addSnapshotWait(
+        new BlockingReadTransaction(core, snapshot, monitor), snapshot, waitNanos);
+  }
+
+  /** Waits for {@code point}, and returns the nanoseconds that this took, or 0 if it was known. */
+  private static long measureWait(CompletableFuture<SnapshotPoint> point) {
+    if (point.isDone()) {
+      return 0;
+    }
+    long startNanos = System.nanoTime();
+    var _ = Futures.await(point);
+    return System.nanoTime() - startNanos;
+  }
+
+  private static <T extends BlockingReadTransaction> T addSnapshotWait(
+      T transaction, Snapshot snapshot, long waitNanos) {
+    if (waitNanos > 0) {
+      snapshot.counters.startEarlier(waitNanos);
+      transaction.recordWait(WaitListener.Cause.SNAPSHOT, waitNanos);
+    }
+    return transaction;
   }
 }

@@ -20,6 +20,7 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +41,10 @@ final class BlockingHistory implements CommitHistory {
   /** Opens a snapshot whose loads do not enter the cache. */
   static ReadTransaction beginPastRead(ClientCore core, Generation generation, long tid) {
     ReadTransaction snapshot =
-        new BlockingReadTransaction(core, core.openSnapshot(new SnapshotPoint(generation, tid)));
+        new BlockingReadTransaction(
+            core,
+            core.openSnapshot(new SnapshotPoint(generation, tid)),
+            new TransactionMonitor(Duration.ZERO));
     snapshot.setCacheAdmission(false);
     return snapshot;
   }

@@ -10,6 +10,8 @@ import dev.tidemark.client.ObjectReader;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.TransactionStatistics;
+import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
@@ -44,9 +46,40 @@ class BlockingReadTransaction implements ReadTransaction {
   private final Snapshot snapshot;
   private @Nullable ReadAhead readAhead;
 
-  BlockingReadTransaction(ClientCore core, Snapshot snapshot) {
+  private final TransactionMonitor monitor;
+
+  /** False once it is logged, and for an attempt of a {@link TransactionRunner}. */
+  private boolean logsAtEnd = true;
+
+  BlockingReadTransaction(ClientCore core, Snapshot snapshot, TransactionMonitor monitor) {
     this.core = core;
     this.snapshot = snapshot;
+    this.monitor = monitor;
+  }
+
+  @Override
+  public TransactionStatistics getStatistics() {
+    try (var _ = enterCall()) {
+      return snapshot.getStatistics();
+    }
+  }
+
+  /** Leaves the log to the caller, which learns the snapshot. */
+  final Snapshot startAttempt() {
+    logsAtEnd = false;
+    return snapshot;
+  }
+
+  final void logIfSlow(@Nullable RuntimeException failure) {
+    if (logsAtEnd) {
+      logsAtEnd = false;
+      monitor.logIfSlow(snapshot, failure);
+    }
+  }
+
+  final void recordWait(WaitListener.Cause cause, long nanos) {
+    snapshot.counters.addWait(cause, nanos);
+    monitor.reportWait(cause, nanos);
   }
 
   @Override
@@ -265,6 +298,7 @@ class BlockingReadTransaction implements ReadTransaction {
   @Override
   public void close() {
     var _ = callGuard.closeSnapshot(snapshot);
+    logIfSlow(null);
   }
 
   /**
@@ -328,6 +362,15 @@ class BlockingReadTransaction implements ReadTransaction {
   }
 
   private <T extends @Nullable Object> T await(CompletableFuture<T> reply) {
+    return await(reply, WaitListener.Cause.LOAD);
+  }
+
+  private <T extends @Nullable Object> T await(
+      CompletableFuture<T> reply, WaitListener.Cause cause) {
+    if (reply.isDone()) {
+      return Futures.await(reply);
+    }
+    long startNanos = snapshot.getNanos();
     try {
       return Futures.await(reply);
     } catch (TidemarkException e) {
@@ -336,6 +379,8 @@ class BlockingReadTransaction implements ReadTransaction {
         close();
       }
       throw e;
+    } finally {
+      recordWait(cause, snapshot.getNanos() - startNanos);
     }
   }
 
@@ -344,7 +389,7 @@ class BlockingReadTransaction implements ReadTransaction {
     if (snapshot.isServing()) {
       return false;
     }
-    await(core.chooseSnapshot());
+    await(core.chooseSnapshot(), WaitListener.Cause.SNAPSHOT);
     var _ = snapshot.isServing(); // Throws if the cache was discarded meanwhile.
     return true;
   }

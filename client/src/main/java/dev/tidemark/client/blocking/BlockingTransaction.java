@@ -14,6 +14,7 @@ import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoSummary;
+import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.CommitId;
@@ -44,12 +45,13 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
   private volatile @Nullable Throwable doomCause;
   private @Nullable RuntimeException commitFailure;
   private @Nullable Object attachment;
+  private ConflictException.@Nullable SubjectNamer conflictNamer;
   private boolean voted;
   private boolean saved;
   private boolean aborted;
 
-  BlockingTransaction(ClientCore core, WritableSnapshot snapshot) {
-    super(core, snapshot);
+  BlockingTransaction(ClientCore core, WritableSnapshot snapshot, TransactionMonitor monitor) {
+    super(core, snapshot, monitor);
     this.snapshot = snapshot;
   }
 
@@ -152,6 +154,11 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
       }
       return type.cast(attachment);
     }
+  }
+
+  @Override
+  public void setConflictNamer(ConflictException.SubjectNamer namer) {
+    conflictNamer = namer;
   }
 
   @Override
@@ -324,6 +331,7 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
   public void abort() {
     aborted = true;
     IllegalStateException overlap = callGuard.closeSnapshot(snapshot);
+    logIfSlow(null);
     if (overlap != null) {
       throw overlap; // The other call may be a commit.
     }
@@ -435,16 +443,27 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
           e instanceof RuntimeException failure
               ? failure
               : new TidemarkException("The commit failed with an Error", e);
+      logIfSlow(commitFailure);
       close();
       throw e;
     }
   }
 
   private long awaitPhase(Supplier<CompletableFuture<Long>> phase) {
+    CompletableFuture<Long> reply = phase.get();
+    // A commit with nothing to validate completes at once.
+    boolean isSent = !reply.isDone() || snapshot.hasSubmittedVote();
+    long startNanos = isSent ? snapshot.getNanos() : 0;
     try {
-      return Futures.awaitUninterruptibly(phase.get());
+      return Futures.awaitUninterruptibly(reply);
     } catch (ConflictException conflict) {
-      throw namedVersions.classifyConflict(conflict, core);
+      throw namedVersions.classifyConflict(
+          conflictNamer == null ? conflict : conflict.withNames(conflictNamer), core);
+    } finally {
+      if (isSent) {
+        snapshot.counters.roundTripCount++;
+        recordWait(WaitListener.Cause.COMMIT, snapshot.getNanos() - startNanos);
+      }
     }
   }
 
@@ -458,6 +477,7 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
         logHookFailure(tid, e);
       }
     }
+    logIfSlow(null);
     return tid;
   }
 

@@ -9,6 +9,7 @@ public final class StaticInitializers {
   /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
   private static final String CLASS_NAMES =
       """
+      base.Escapes
       base.ProgressMeter
       base.Units
       base.concurrent.CompletionWaiter
@@ -20,6 +21,7 @@ public final class StaticInitializers {
       client.ProtectedRestorer
       client.References
       client.TidemarkClientBuilder
+      client.WaitListener$Cause
       client.blocking.BlobInputStream
       client.blocking.BlockingBlobUpload
       client.blocking.BlockingBlobUpload$State
@@ -28,6 +30,7 @@ public final class StaticInitializers {
       client.blocking.CallGuard
       client.blocking.ChunkUploader
       client.blocking.ListenerQueue
+      client.blocking.TransactionMonitor
       client.blocking.TransactionRunner
       client.blocking.UndoWriter
       client.cache.BackgroundQueue

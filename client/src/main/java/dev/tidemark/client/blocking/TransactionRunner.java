@@ -11,6 +11,7 @@ import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.ReservationPlan;
+import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Limits;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class TransactionRunner {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ClientCore core;
+  private final TransactionMonitor monitor;
   private final long deadlineNanos;
   private int failureCount;
   private int conflictCount;
@@ -56,16 +58,32 @@ final class TransactionRunner {
   /** The reserved objects that the next attempt will probably read again. */
   private long[] rereadOids = {};
 
-  TransactionRunner(ClientCore core, Duration retryTimeout) {
+  private @Nullable Snapshot lastAttempt;
+  private @Nullable TidemarkException lastFailure;
+  private long lastFailureNanos;
+
+  TransactionRunner(ClientCore core, Duration retryTimeout, TransactionMonitor monitor) {
     this.core = core;
+    this.monitor = monitor;
     this.deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
   }
 
   <R extends @Nullable Object> R read(
       Supplier<BlockingReadTransaction> transactionFactory,
       TransactionFunction<ReadTransaction, R> body) {
+    try {
+      return repeatRead(transactionFactory, body);
+    } finally {
+      logIfSlow();
+    }
+  }
+
+  private <R extends @Nullable Object> R repeatRead(
+      Supplier<BlockingReadTransaction> transactionFactory,
+      TransactionFunction<ReadTransaction, R> body) {
     while (true) {
       try (BlockingReadTransaction transaction = transactionFactory.get()) {
+        startAttempt(transaction);
         R result = body.apply(transaction);
         transaction.callGuard.checkNoOverlap();
         return result;
@@ -77,6 +95,18 @@ final class TransactionRunner {
   }
 
   <R extends @Nullable Object> R run(
+      Supplier<BlockingTransaction> transactionFactory,
+      TransactionFunction<Transaction, R> body,
+      boolean reservations,
+      ScopedValue<BlockingTransaction> runningAttempt) {
+    try {
+      return repeatRun(transactionFactory, body, reservations, runningAttempt);
+    } finally {
+      logIfSlow();
+    }
+  }
+
+  private <R extends @Nullable Object> R repeatRun(
       Supplier<BlockingTransaction> transactionFactory,
       TransactionFunction<Transaction, R> body,
       boolean reservations,
@@ -101,6 +131,7 @@ final class TransactionRunner {
           transaction = transactionFactory.get();
         }
         BlockingTransaction attempt = transaction;
+        startAttempt(attempt);
         return ScopedValue.where(runningAttempt, attempt).call(() -> runAttempt(attempt, body));
       } catch (ConflictException | UnavailableException | SnapshotTooOldException e) {
         if (transaction != null) {
@@ -133,6 +164,20 @@ final class TransactionRunner {
     }
   }
 
+  private void startAttempt(BlockingReadTransaction transaction) {
+    Snapshot snapshot = transaction.startAttempt();
+    if (lastAttempt != null) {
+      snapshot.counters.addEarlierAttempt(lastAttempt.counters, lastFailureNanos);
+    }
+    lastAttempt = snapshot;
+  }
+
+  private void logIfSlow() {
+    if (lastAttempt != null) {
+      monitor.logIfSlow(lastAttempt, lastFailure);
+    }
+  }
+
   /** Returns null after a permanent refusal: the commit may fit a heap that the plan exceeds. */
   private @Nullable BlockingReservation tryReserve(
       Supplier<BlockingTransaction> transactionFactory) {
@@ -161,6 +206,8 @@ final class TransactionRunner {
   }
 
   private void countRetryOrThrow(TidemarkException failure) {
+    lastFailure = failure;
+    lastFailureNanos = lastAttempt == null ? 0 : lastAttempt.getNanos();
     if (System.nanoTime() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
       throw failure;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.client.core;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.TransactionStatistics;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.read.ByteLimit;
@@ -15,6 +16,7 @@ import dev.tidemark.client.session.LeafBudget;
 import dev.tidemark.client.session.Session;
 import dev.tidemark.client.session.SnapshotPins;
 import dev.tidemark.client.session.SnapshotPoint;
+import dev.tidemark.client.session.TransactionCounters;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -56,6 +58,7 @@ public sealed class Snapshot permits WritableSnapshot {
 
   private static final int MAX_PRELOADED_OIDS = 1024;
 
+  public final TransactionCounters counters;
   final Session session;
   final SnapshotPoint point;
   private final SnapshotPins.Pin pin;
@@ -70,11 +73,25 @@ public sealed class Snapshot permits WritableSnapshot {
   Snapshot(Session session, SnapshotPoint point) {
     this.session = session;
     this.point = point;
-    this.pin = session.pins.add(point, session.getNanos());
+    this.counters = new TransactionCounters(session.getNanos());
+    this.pin = session.pins.add(point, counters.getStartNanos());
   }
 
   public final long getTid() {
     return point.tid();
+  }
+
+  public final long getNanos() {
+    return session.getNanos();
+  }
+
+  public final TransactionStatistics getStatistics() {
+    return counters.createStatistics(session.getNanos());
+  }
+
+  /** Returns the label of the commit, or an empty string. */
+  public String getLabel() {
+    return "";
   }
 
   public final SnapshotPoint getPoint() {
@@ -208,9 +225,13 @@ public sealed class Snapshot permits WritableSnapshot {
           : session.submit(new SnapshotChoice(session, 0)).thenApply(_ -> versions);
     }
     session.counters.misses.add(missCount);
+    counters.missCount += missCount;
+    counters.roundTripCount++;
     CompletableFuture<Version[]> loaded =
         session.submit(
-            new LoadOperation(session, point, oids, versions, cacheAdmission).limitBytes(limit));
+            new LoadOperation(session, point, oids, versions, cacheAdmission)
+                .limitBytes(limit)
+                .countBytes(counters));
     return recordingReads ? recordReads(loaded) : loaded;
   }
 
@@ -303,6 +324,7 @@ public sealed class Snapshot permits WritableSnapshot {
   private CompletableFuture<Fetched> fetch(
       long[] oids, int referenceDepth, List<MapRead> reads, boolean isAdmitted) {
     Fetch request = new Fetch(point.tid(), oids, referenceDepth, MapRead.encodeAll(reads));
+    counters.roundTripCount++;
     return session.submit(new FetchOperation(session, point, request, isAdmitted));
   }
 
@@ -313,8 +335,13 @@ public sealed class Snapshot permits WritableSnapshot {
         fetched = new FetchedVersions(session.watermark.getTid());
       }
       fetched.addVersions(reply.versions());
+      reply.versions().forEach(counters::addReceivedVersion);
     }
     session.counters.misses.add(reply.pages().size());
+    counters.missCount += reply.pages().size();
+    for (Fetched.Page page : reply.pages()) {
+      counters.receivedBytes += page.envelope().length;
+    }
     for (int index = firstPageIndex; index < reply.pages().size(); index++) {
       if (fetchedPages == null) {
         fetchedPages = new FetchedPages();
@@ -435,8 +462,13 @@ public sealed class Snapshot permits WritableSnapshot {
   private void recordHit(long oid, long startTid, boolean inBatch) {
     point.generation().checkCurrent();
     sampleRead(oid, false, inBatch);
-    (fetched != null && fetched.markRead(oid) ? session.counters.misses : session.counters.hits)
-        .increment();
+    if (fetched != null && fetched.markRead(oid)) {
+      session.counters.misses.increment();
+      counters.missCount++;
+    } else {
+      session.counters.hits.increment();
+      counters.hitCount++;
+    }
     if (recordingReads) {
       recordRead(oid, startTid);
     }

@@ -405,7 +405,16 @@ public final class WritableSnapshot extends Snapshot {
             reservationId,
             batch,
             isAdmittedToCache());
+    for (Write write : votedRequest.compressedWrites()) {
+      byte[] envelope = write.envelope();
+      counters.sentBytes += envelope == null ? 0 : envelope.length;
+    }
     return votedRequest;
+  }
+
+  @Override
+  public String getLabel() {
+    return label;
   }
 
   /** The marker excludes every delete that could conflict with such a commit's references. */

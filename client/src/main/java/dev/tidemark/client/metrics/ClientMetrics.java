@@ -1,13 +1,20 @@
 package dev.tidemark.client.metrics;
 
+import dev.tidemark.base.LatencyBuckets;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.WaitListener;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.TimeGauge;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 
@@ -41,6 +48,8 @@ public final class ClientMetrics implements MeterBinder {
     bindCounter(registry, "invalidated.oids", ClientStatistics::invalidatedOidCount);
     bindCounter(registry, "pushed.versions", ClientStatistics::pushedCount);
     bindCounter(registry, "preloaded.versions", ClientStatistics::preloadedCount);
+    bindCounter(registry, "read.requests", ClientStatistics::readRequestCount);
+    bindTimers(registry);
     Gauge.builder(PREFIX + "serving", client, sample(statistics -> statistics.serving() ? 1 : 0))
         .tags(tags)
         .register(registry);
@@ -54,6 +63,21 @@ public final class ClientMetrics implements MeterBinder {
             sample(statistics -> statistics.lastVerificationDuration().toNanos()))
         .tags(tags)
         .register(registry);
+  }
+
+  private void bindTimers(MeterRegistry registry) {
+    Map<WaitListener.Cause, Timer> timers = new EnumMap<>(WaitListener.Cause.class);
+    for (WaitListener.Cause cause : WaitListener.Cause.values()) {
+      timers.put(
+          cause,
+          Timer.builder(PREFIX + cause.name().toLowerCase(Locale.ROOT) + ".duration")
+              .serviceLevelObjectives(LatencyBuckets.listBounds())
+              .tags(tags)
+              .register(registry));
+    }
+    client.addWaitListener(
+        (cause, nanos) ->
+            Objects.requireNonNull(timers.get(cause)).record(nanos, TimeUnit.NANOSECONDS));
   }
 
   private void bindCounter(

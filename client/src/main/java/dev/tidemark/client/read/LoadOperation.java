@@ -4,6 +4,7 @@ import dev.tidemark.client.session.Link;
 import dev.tidemark.client.session.ReadOperation;
 import dev.tidemark.client.session.Session;
 import dev.tidemark.client.session.SnapshotPoint;
+import dev.tidemark.client.session.TransactionCounters;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class LoadOperation extends ReadOperation<Version[]> {
   private final long[] oids;
   private final @Nullable Version[] versions;
   private final boolean cacheAdmission;
+  private @Nullable TransactionCounters counters;
   private int missingCount;
   private boolean prefetch;
   private boolean preload;
@@ -39,6 +41,11 @@ public final class LoadOperation extends ReadOperation<Version[]> {
 
   public LoadOperation limitBytes(ByteLimit byteLimit) {
     limit = byteLimit;
+    return this;
+  }
+
+  public LoadOperation countBytes(TransactionCounters transactionCounters) {
+    counters = transactionCounters;
     return this;
   }
 
@@ -110,6 +117,9 @@ public final class LoadOperation extends ReadOperation<Version[]> {
       request.addOrJoin(oids[index], index, false);
       request.send(false);
       return;
+    }
+    if (counters != null) {
+      counters.addReceivedVersion(version);
     }
     versions[index] = limit.admitVersion(version);
     if (--missingCount > 0) {

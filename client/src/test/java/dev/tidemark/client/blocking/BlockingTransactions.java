@@ -12,7 +12,7 @@ public final class BlockingTransactions {
   private BlockingTransactions() {}
 
   public static Transaction wrapSnapshot(ClientCore core, WritableSnapshot snapshot) {
-    return new BlockingTransaction(core, snapshot);
+    return new BlockingTransaction(core, snapshot, new TransactionMonitor(Duration.ZERO));
   }
 
   /** Runs {@code body} as {@link TidemarkClient#run} does, with reservations. */
@@ -20,9 +20,12 @@ public final class BlockingTransactions {
       ClientCore core,
       Supplier<WritableSnapshot> snapshotFactory,
       TransactionFunction<Transaction, R> body) {
-    return new TransactionRunner(core, Duration.ofMinutes(10))
+    return new TransactionRunner(
+            core, Duration.ofMinutes(10), new TransactionMonitor(Duration.ZERO))
         .run(
-            () -> new BlockingTransaction(core, snapshotFactory.get()),
+            () ->
+                new BlockingTransaction(
+                    core, snapshotFactory.get(), new TransactionMonitor(Duration.ZERO)),
             body,
             true,
             ScopedValue.newInstance());

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -285,6 +286,14 @@ public final class MicroRaftLog implements ReplicatedLog {
   public boolean needsStoreCopy() {
     Parts started = parts;
     return started != null && started.applier().isAwaitingCopy();
+  }
+
+  @Override
+  public void attachSyncHistogram(LongConsumer nanosConsumer) {
+    Parts started = parts;
+    if (started != null) {
+      started.log().getWriteLatency().attachHistogram(nanosConsumer);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
@@ -31,8 +32,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's metrics in the Prometheus text format. They are read at each scrape and cost the
- * request path nothing. The only label from a user is a validated site name. Thread-safe.
+ * A server's metrics in the Prometheus text format. All but the {@link LatencyMetrics} are read at
+ * each scrape, and cost the request path nothing. The only label from a user is a validated site
+ * name. Thread-safe.
  */
 final class ServerMetrics implements AutoCloseable {
   private static final double MILLIS_PER_SECOND = 1e3;
@@ -53,6 +55,7 @@ final class ServerMetrics implements AutoCloseable {
           .description(
               "On the primary, the age of the oldest commit that another member has not applied")
           .register(registry);
+  private final LatencyMetrics latencies = new LatencyMetrics(registry);
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
   private final Supplier<ServerStatus> status;
   private final Supplier<ServerCore> core;
@@ -116,6 +119,7 @@ final class ServerMetrics implements AutoCloseable {
   }
 
   private Sample takeSample() {
+    latencies.attachHistograms(core.get().getCounters(), core.get().getLog());
     return new Sample(
         status.get(),
         core.get().getCounters(),
@@ -133,6 +137,18 @@ final class ServerMetrics implements AutoCloseable {
         "verified",
         "1 while this server counts toward quorums and needs no store copy",
         status -> status.verified() ? 1 : 0);
+    addGauge(
+        "voters",
+        "Voters in the membership that this server knows",
+        status -> (double) status.members().stream().filter(Member::voter).count());
+    addGauge(
+        "voter",
+        "1 if this server is one of the voters",
+        status ->
+            status.members().stream()
+                    .anyMatch(member -> member.voter() && member.id() == status.memberId())
+                ? 1
+                : 0);
     addGauge("term", "The term of the last applied log entry", status -> (double) status.term());
     addGauge(
         "applied.index", "The last applied log entry", status -> (double) status.appliedIndex());

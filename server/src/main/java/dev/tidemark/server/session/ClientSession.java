@@ -368,12 +368,17 @@ final class ClientSession extends Session {
   }
 
   @Override
-  void sendReply(long requestId, Message reply) {
+  void recordReply(Message reply, long startNanos) {
     if (reply instanceof Message.Saved) {
       activity.commitCount++;
+      context.counters().commitLatency.recordNanos(getNanos() - startNanos);
     } else if (reply instanceof Message.Conflict) {
       activity.conflictCount++;
     }
+  }
+
+  @Override
+  void sendReply(long requestId, Message reply) {
     if (cursor != null && reply instanceof PrimaryReply outcome && outcome.requiredTid() > 0) {
       cursor.sendAfter(outcome.requiredTid(), requestId, reply);
     } else {

@@ -71,7 +71,9 @@ final class LoadQueue {
     /** What it counts toward {@link #MAX_QUEUED_OIDS}. */
     final int weight;
 
+    final long startNanos;
     int nextIndex;
+    int answeredCount;
 
     /** Its large versions that have been found and not sent. */
     int largeCount;
@@ -83,7 +85,14 @@ final class LoadQueue {
 
     boolean refused;
 
-    Request(long id, long snapshotTid, long[] oids, @Nullable ReadTask task, int weight) {
+    Request(
+        long id,
+        long snapshotTid,
+        long[] oids,
+        @Nullable ReadTask task,
+        int weight,
+        long startNanos) {
+      this.startNanos = startNanos;
       this.id = id;
       this.snapshotTid = snapshotTid;
       this.oids = oids;
@@ -162,7 +171,9 @@ final class LoadQueue {
       connection.send(requestId, error);
       return;
     }
-    addRequest(new Request(requestId, load.snapshotTid(), load.oids(), null, load.oids().length));
+    addRequest(
+        new Request(
+            requestId, load.snapshotTid(), load.oids(), null, load.oids().length, getNanos()));
     context.counters().loads.add(load.oids().length);
   }
 
@@ -177,7 +188,8 @@ final class LoadQueue {
               snapshotTid,
               new long[0],
               task,
-              Math.max(OIDS_PER_TASK, requestBytes / Long.BYTES)));
+              Math.max(OIDS_PER_TASK, requestBytes / Long.BYTES),
+              getNanos()));
     }
   }
 
@@ -388,6 +400,8 @@ final class LoadQueue {
   private void endLargeVersion(Request request, long oid, boolean sent) {
     if (!sent && checkSnapshot(request)) {
       repairVersion(request, oid);
+    } else if (sent) {
+      recordAnswers(request, 1);
     }
     request.largeCount--;
     requeueRequest(request);
@@ -423,7 +437,20 @@ final class LoadQueue {
     if (checkSnapshot(request)) {
       request.refused = reply instanceof Refused;
       connection.send(request.id, reply);
+      recordAnswers(request, reply instanceof Loaded loaded ? loaded.versions().size() : 1);
     }
+  }
+
+  /** Records the request's latency with the answer for its last OID, or for its task. */
+  private void recordAnswers(Request request, int count) {
+    request.answeredCount += count;
+    if (request.answeredCount >= request.oids.length) {
+      context.counters().loadLatency.recordNanos(getNanos() - request.startNanos);
+    }
+  }
+
+  private long getNanos() {
+    return connection.getScheduler().getNanos();
   }
 
   /**

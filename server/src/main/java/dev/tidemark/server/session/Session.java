@@ -49,15 +49,20 @@ abstract sealed class Session implements ConnectionHandler permits ClientSession
 
   abstract void sendReply(long requestId, Message reply);
 
+  /** Learns the reply to a request that was opened at {@code startNanos}. */
+  void recordReply(Message reply, long startNanos) {}
+
   /** Returns the callback, for any thread, that answers the request once. */
   final <T extends Message> Consumer<T> openRequest(long requestId) {
     openRequestCount++;
+    long startNanos = connection.getScheduler().getNanos();
     return reply ->
         connection
             .getScheduler()
             .executeInline(
                 () -> {
                   openRequestCount--;
+                  recordReply(reply, startNanos);
                   sendReply(requestId, reply);
                   flushSoon();
                 });

@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.LatencyRecorder;
 import dev.tidemark.server.commit.admission.AdmissionStatistics;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,6 +19,8 @@ public final class ServerCounters {
   public final LongAdder pushedVersions = new LongAdder();
   public final LongAdder pushedBytes = new LongAdder();
   public final LongAdder droppedPushes = new LongAdder();
+  public final LatencyRecorder loadLatency = new LatencyRecorder();
+  public final LatencyRecorder commitLatency = new LatencyRecorder();
   public final AdmissionStatistics admission = new AdmissionStatistics();
 
   /** Lease rounds, by their time beyond the fastest recent one. 99% of edits should take 20 ms. */

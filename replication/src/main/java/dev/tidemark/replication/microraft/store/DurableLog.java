@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft.store;
 
+import dev.tidemark.base.LatencyRecorder;
 import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.LogPosition;
@@ -465,6 +466,10 @@ public final class DurableLog implements AutoCloseable {
   public CommitPoint findCommitPoint(long stateIndex) {
     return Objects.requireNonNullElse(
         files.getList().findCommitPoint(stateIndex), tail.getCommitPoint());
+  }
+
+  public LatencyRecorder getWriteLatency() {
+    return writer.writeLatency;
   }
 
   /** Returns the duration of the fastest of the last three writes, which one stall cannot raise. */

@@ -1,6 +1,7 @@
 package dev.tidemark.replication.microraft.store;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.base.LatencyRecorder;
 import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.base.io.FullDisks;
 import dev.tidemark.replication.ReplicatedLog;
@@ -65,6 +66,7 @@ final class LogWriter implements AutoCloseable {
   private CommitPoint durablePoint = CommitPoint.EMPTY;
   private RejoinNonces durableNonces = RejoinNonces.EMPTY;
 
+  final LatencyRecorder writeLatency = new LatencyRecorder();
   private volatile long durableIndex;
   private volatile int recentWriteMicros;
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -233,6 +235,7 @@ final class LogWriter implements AutoCloseable {
   /** Its warning tells a slow disk from the other causes of slow commits, at most once a second. */
   private void recordWriteTime(long startNanos) {
     long endNanos = environment.nanoClock().getAsLong();
+    writeLatency.recordNanos(endNanos - startNanos);
     recentWriteSlot = (recentWriteSlot + 1) % RECENT_WRITE_COUNT;
     recentWriteNanos[recentWriteSlot] = endNanos - startNanos;
     long minNanos = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.admission;
 
+import dev.tidemark.base.LatencyRecorder;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The state of a server's flow control for commits, for its metrics. Thread-safe. */
@@ -23,6 +24,12 @@ public final class AdmissionStatistics {
   public final AtomicLong poolBytes = new AtomicLong();
 
   public final AtomicLong peakPoolBytes = new AtomicLong();
+
+  /** The application of each log entry. */
+  public final LatencyRecorder applyLatency = new LatencyRecorder();
+
+  /** On the primary, from the proposal of each entry until its application starts. */
+  public final LatencyRecorder replicationLatency = new LatencyRecorder();
 
   void recordPoolBytes(long addedBytes) {
     long usedBytes = poolBytes.addAndGet(addedBytes);

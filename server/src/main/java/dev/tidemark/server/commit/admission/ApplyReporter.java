@@ -60,11 +60,13 @@ public final class ApplyReporter {
 
   /** Runs the application of one entry, on the apply thread. */
   public void timeEntry(Runnable application) {
-    startNanos = scheduler.getNanos();
+    long entryStartNanos = scheduler.getNanos();
+    startNanos = entryStartNanos;
     applying = true;
     application.run();
     applying = false;
     addBusyTime();
+    statistics.applyLatency.recordNanos(startNanos - entryStartNanos);
   }
 
   /** Records, inside {@link #timeEntry}, that the entry {@code sequence} of a term is published. */

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.admission;
 
+import dev.tidemark.base.LatencyRecorder;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ final class LogTimer {
   private record LoggedEntry(long proposedNanos, long largeWork, long earlierBusyNanos) {}
 
   private final Queue<LoggedEntry> entries = new ArrayDeque<>();
+  private final LatencyRecorder latencies;
   private long lastAppliedNanos;
   private long lastBusyNanos;
   private long periodStartNanos;
@@ -28,7 +30,8 @@ final class LogTimer {
   private double weightedNanos;
   private double weightedWork;
 
-  LogTimer(long nowNanos) {
+  LogTimer(LatencyRecorder latencies, long nowNanos) {
+    this.latencies = latencies;
     lastAppliedNanos = nowNanos;
     periodStartNanos = nowNanos;
   }
@@ -66,6 +69,7 @@ final class LogTimer {
   }
 
   private void recordLatency(long latencyNanos, long nowNanos) {
+    latencies.recordNanos(latencyNanos);
     periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
     baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
     if (nowNanos - periodStartNanos >= BASE_PERIOD_NANOS) {

@@ -87,7 +87,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
             scheduler, serviceClock, statistics, () -> new Usage(scheduler.getNanos()), onShed);
     this.window = new ApplyWindow(term, primaryId, nowNanos);
     this.statistics = statistics;
-    this.logTimer = new LogTimer(nowNanos);
+    this.logTimer = new LogTimer(statistics.replicationLatency, nowNanos);
     this.jobPacer = new JobPacer(JOB_TIME_SHARE, nowNanos);
     this.batchPacer = new JobPacer(BATCH_TIME_SHARE, nowNanos);
   }
