@@ -5,6 +5,7 @@ import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.backup.Base.BaseFile;
 import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.operations.repository.SyncedFiles;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -62,6 +63,7 @@ final class StateRestorer {
   /** Makes {@code state} the start of a new cluster. */
   RestoredStore restoreInto(StateDirectory state) throws IOException {
     RestoredStore store = restoreStore(state);
+    checkTargetIsNotAbandoned(store.checkpoint());
     state.startNewCluster(
         store.checkpoint(),
         new DataEnd(
@@ -99,6 +101,20 @@ final class StateRestorer {
           store.getLastTid(),
           replayedBytes,
           Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+  }
+
+  /** The history of a cluster that was recovered in place spans the TIDs of its lost commits. */
+  private void checkTargetIsNotAbandoned(ReplicatedState checkpoint) {
+    for (Ancestor ancestor : checkpoint.getClusterIdentity().ancestors()) {
+      // A time selects firstTid, which need not be a commit's, if the database was idle.
+      if (Math.max(ancestor.lastSharedTid(), base.firstTid()) < targetTid
+          && targetTid < ancestor.successorStartTid()) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "--to: a recovery has lost the commits after TID %s and before TID %s, so the backup lacks TID %s. Restore to the first, or from a backup of the former cluster"
+                .formatted(ancestor.lastSharedTid(), ancestor.successorStartTid(), targetTid));
+      }
     }
   }
 

@@ -9,6 +9,8 @@ import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.backup.BackupCommand;
+import dev.tidemark.operations.backup.RestoreCommand;
+import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
@@ -207,6 +209,33 @@ class SiteLossTest {
     assertThatThrownBy(() -> startServers(0)).hasMessageContaining("replaced its cluster");
     TestCluster.runCommand(
         new BackupCommand(), ExitCode.USAGE, "--output", backup, "--servers", formatAddresses(4));
+    checkRestoreRefusesLostTid(client.getClusterIdentity().ancestors().getLast(), 4);
+  }
+
+  private void checkRestoreRefusesLostTid(Ancestor parent, int serverId) {
+    Path backup = directory.resolve("backup-of-fork");
+    TestCluster.runCommand(
+        new BackupCommand(),
+        ExitCode.SUCCESS,
+        "--output",
+        backup,
+        "--servers",
+        formatAddresses(serverId));
+    assertThat(runRestore(ExitCode.USAGE, backup, parent.lastSharedTid() + 8))
+        .contains("a recovery has lost");
+    runRestore(ExitCode.SUCCESS, backup, parent.lastSharedTid());
+  }
+
+  private String runRestore(ExitCode expected, Path backup, long tid) {
+    return TestCluster.runCommand(
+        new RestoreCommand(),
+        expected,
+        "--input",
+        backup,
+        "--directory",
+        directory.resolve("restored-" + tid),
+        "--to",
+        tid);
   }
 
   private void startTwoSites(int replicaCount) {
