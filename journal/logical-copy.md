@@ -39,7 +39,7 @@ A day of history at 1x is 800 million versions, each behind a dependent random r
 
 The manifest records the floor, so that backups state their earliest restorable TID, repairs below it are not counted as damage, and `gc` refuses instead of reading millions of versions from a peer.
 The newest GiB is copied, which keeps small databases whole and covers open snapshots. Moving to new hardware replaces every voter within a day, which would have lost the history; so a copy
-takes all of it if another voter lacks some.
+takes all of it if [another member](bugs/bug-541-replacements-lose-history.md) lacks some.
 
 ## Mistakes
 

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.replication.Member;
-import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
@@ -58,7 +57,7 @@ class MembershipTest {
                   USAGE, "add", cluster.getClientAddress(1), "--directory", directory, servers))
           .contains("appears twice");
 
-      addServer(cluster, servers, 3);
+      addServer(cluster, 3);
       assertThat(runMember(USAGE, "transfer-primary", 3, servers)).contains("read replica");
       waitForRefusal("voters [0] do not serve", "promote", 3, servers);
       waitForRefusal("voters [0] do not serve", "replace", 1, "--with", 3, servers);
@@ -66,7 +65,7 @@ class MembershipTest {
       load.waitForCommits(20);
 
       runMember(SUCCESS, "transfer-primary", 1, servers);
-      addServer(cluster, servers, 4);
+      addServer(cluster, 4);
       runMember(SUCCESS, "replace", 1, "--with", 4, servers);
       TestCluster.waitUntil("the removed server stops", () -> cluster.getProcess(1).isEmpty());
       assertThatThrownBy(() -> restartServer(cluster, 1)).hasMessageContaining("is retired");
@@ -121,18 +120,8 @@ class MembershipTest {
         () -> runMember(UNAVAILABLE, arguments).contains(expectedText));
   }
 
-  private void addServer(LocalCluster cluster, String servers, int expectedId) {
-    assertThat(
-            runMember(
-                SUCCESS,
-                "add",
-                FreePorts.findAddress(),
-                "--peer-address",
-                FreePorts.findAddress(),
-                "--directory",
-                directory,
-                servers))
-        .contains("Added server " + expectedId);
+  private void addServer(LocalCluster cluster, int expectedId) {
+    TestCluster.addMember(cluster, directory, expectedId);
     restartServer(cluster, expectedId);
   }
 }

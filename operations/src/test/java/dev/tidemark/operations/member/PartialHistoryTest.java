@@ -1,7 +1,9 @@
 package dev.tidemark.operations.member;
 
 import static dev.tidemark.operations.member.TestCluster.readLog;
+import static dev.tidemark.operations.member.TestCluster.runMember;
 import static dev.tidemark.operations.member.TestCluster.waitUntil;
+import static dev.tidemark.server.command.ExitCode.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.base.io.FileTrees;
@@ -37,12 +39,7 @@ class PartialHistoryTest {
         CheckedLoad load = new CheckedLoad(cluster.getServers())) {
       List<Long> oids = DiskFaultTest.createObjects(cluster, 16);
       long oid = oids.removeLast();
-      List<Long> tids = new ArrayList<>();
-      try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
-        for (int index = 0; index < 3; index++) {
-          tids.add(client.begin().store(oid, DiskFaultTest.createData(100 + index)).commit());
-        }
-      }
+      List<Long> tids = writeVersions(cluster, oid);
 
       startEmpty(cluster, 3);
       waitUntil(
@@ -66,19 +63,10 @@ class PartialHistoryTest {
   }
 
   @Test
-  void onlyOneVoterLeavesOutTheHistory() throws IOException {
-    try (LocalCluster cluster =
-        TestCluster.configure(directory)
-            .setting("replication.copy_history_size", "0B")
-            .create()
-            .start()) {
+  void onlyOneVoterLeavesOutTheHistory() {
+    try (LocalCluster cluster = startCluster()) {
       long oid = DiskFaultTest.createObjects(cluster, 1).getFirst();
-      List<Long> tids = new ArrayList<>();
-      try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
-        for (int index = 0; index < 3; index++) {
-          tids.add(client.begin().store(oid, DiskFaultTest.createData(100 + index)).commit());
-        }
-      }
+      List<Long> tids = writeVersions(cluster, oid);
 
       List<Boolean> hasFloors = new ArrayList<>();
       for (int index : cluster.getServerIndexes()) {
@@ -93,9 +81,74 @@ class PartialHistoryTest {
     }
   }
 
+  /** Bug 540. */
+  @Test
+  void deadMemberDoesNotBlockCopyFromPrimaryWithoutHistory() {
+    try (LocalCluster cluster = startCluster()) {
+      long oid = DiskFaultTest.createObjects(cluster, 1).getFirst();
+      writeVersions(cluster, oid);
+      startEmpty(cluster, 0);
+      cluster.awaitServing(0);
+      cluster.stopServer(1);
+      writeVersions(cluster, oid);
+      waitForPurge(cluster, 1);
+      cluster.killServer(2);
+
+      // Only server 0 has the newest commits, and it cannot commit until server 1 has its copy.
+      TestCluster.restartServer(cluster, 1);
+
+      try (TidemarkClient client = CheckedLoad.connect(cluster.getClientAddress(1))) {
+        client.begin().store(oid, DiskFaultTest.createData(1)).commit();
+      }
+    }
+  }
+
+  /** Bug 541. */
+  @Test
+  void historySurvivesReplacementOfAllVotersByServersAddedTogether() {
+    try (LocalCluster cluster = startCluster()) {
+      long oid = DiskFaultTest.createObjects(cluster, 1).getFirst();
+      List<Long> tids = writeVersions(cluster, oid);
+      waitForPurge(cluster, -1);
+      List<Integer> addedIds = List.of(3, 4, 5);
+      addedIds.forEach(id -> TestCluster.addMember(cluster, directory, id));
+      addedIds.forEach(cluster::startServer);
+      addedIds.forEach(cluster::awaitServing);
+
+      for (int id : addedIds) {
+        runMember(SUCCESS, "replace", id - 3, "--with", id, "--servers=" + cluster.getServers());
+      }
+
+      addedIds.forEach(id -> checkHistory(cluster, id, oid, tids));
+    }
+  }
+
+  private LocalCluster startCluster() {
+    return TestCluster.configure(directory)
+        .setting("replication.copy_history_size", "0B")
+        .create()
+        .start();
+  }
+
+  private static List<Long> writeVersions(LocalCluster cluster, long oid) {
+    List<Long> tids = new ArrayList<>();
+    try (TidemarkClient client = CheckedLoad.connect(cluster.getServers())) {
+      for (int index = 0; index < 3; index++) {
+        tids.add(client.begin().store(oid, DiskFaultTest.createData(100 + index)).commit());
+      }
+    }
+    return tids;
+  }
+
   private static void startEmpty(LocalCluster cluster, int index) {
     cluster.stopServer(index);
     FileTrees.deleteTree(cluster.getDataDirectory(index));
+    waitForPurge(cluster, index);
+    cluster.startServer(index);
+  }
+
+  /** Commits until only the log of {@code stoppedIndex} may have the last of the versions. */
+  private static void waitForPurge(LocalCluster cluster, int stoppedIndex) {
     waitUntil(
         "the others have purged the first entries",
         () -> {
@@ -103,13 +156,12 @@ class PartialHistoryTest {
             client.begin().store(TidemarkClient.ROOT_OID, DiskFaultTest.createData(99)).commit();
           }
           for (int other : cluster.getServerIndexes()) {
-            if (other != index && DamagedCopyTest.isInLog(cluster, other, 102)) {
+            if (other != stoppedIndex && DamagedCopyTest.isInLog(cluster, other, 102)) {
               return false;
             }
           }
           return true;
         });
-    cluster.startServer(index);
   }
 
   private static Optional<CopyStatus> findCopy(LocalCluster cluster, int index) {

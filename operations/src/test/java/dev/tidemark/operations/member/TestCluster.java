@@ -7,6 +7,7 @@ import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ConfigFile;
 import dev.tidemark.server.config.Settings;
+import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.LocalClusterBuilder;
 import dev.tidemark.testkit.MachineFaults;
@@ -50,6 +51,21 @@ final class TestCluster {
             .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
     assertThat(exitCode).as(output.toString()).isEqualTo(expected.getCode());
     return output.toString();
+  }
+
+  /** Runs {@code member add}, which writes the server into {@code directory}. */
+  static void addMember(LocalCluster cluster, Path directory, int expectedId) {
+    assertThat(
+            runMember(
+                ExitCode.SUCCESS,
+                "add",
+                FreePorts.findAddress(),
+                "--peer-address",
+                FreePorts.findAddress(),
+                "--directory",
+                directory,
+                "--servers=" + cluster.getServers()))
+        .contains("Added server " + expectedId);
   }
 
   static int waitForPrimary(LocalCluster cluster) {

@@ -14,6 +14,7 @@ import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
 import dev.tidemark.server.copy.CopySource.ChunkRequest;
 import dev.tidemark.server.copy.CopySource.ExportRequest;
+import dev.tidemark.server.copy.HistorySurvey;
 import dev.tidemark.server.copy.LogHolds;
 import dev.tidemark.server.copy.PeerConnections;
 import dev.tidemark.server.copy.RemoteLogHolds;
@@ -32,9 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -42,7 +41,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,44 +198,31 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     return getPosition();
   }
 
-  /**
-   * Asks {@code primary} for the members, because those of an old or empty log are outdated. A copy
-   * leaves out old history only if all other voters have it, so that replacing each loses none.
-   */
+  /** Asks {@code primary} for the members, because those of an old or empty log are outdated. */
   private CopyReceiver.Download downloadState(Member primary, long minimumIndex)
       throws IOException {
-    List<Member> members =
+    ServerStatus primaryStatus =
         node.fetchStatuses(List.of(primary), COPY_REQUEST_TIMEOUT).stream()
             .findAny()
             .orElseThrow(
                 () ->
                     new ControlException(
-                        ErrorCode.UNAVAILABLE, "Server " + primary.id() + " does not answer"))
-            .members();
+                        ErrorCode.UNAVAILABLE, "Server " + primary.id() + " does not answer"));
+    List<Member> members = primaryStatus.members();
     int selfId = node.config().getSelf().id();
     List<Member> others = members.stream().filter(member -> member.id() != selfId).toList();
-    Set<Integer> partialIds =
-        node.fetchStatuses(others, STATUS_TIMEOUT).stream()
-            .filter(status -> status.historyFloorTid() > status.horizonTid())
-            .map(ServerStatus::memberId)
-            .collect(Collectors.toSet());
+    HistorySurvey survey =
+        new HistorySurvey(primaryStatus, node.fetchStatuses(others, STATUS_TIMEOUT));
     CopyPeers peers =
         new CopyPeers(
-            others.stream()
-                .sorted(
-                    Comparator.comparing((Member member) -> partialIds.contains(member.id()))
-                        .thenComparing(member -> member.id() != primary.id()))
-                .toList(),
+            survey.sortSources(others, node.config().get(Settings.MIN_FREE_SPACE)),
             members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
             node.log().isVerified(),
             this::isPeerVerified);
-    // A new voter is a read replica during its copy, so the rule holds for every receiver.
-    boolean needsAllHistory =
-        others.stream().anyMatch(member -> member.voter() && partialIds.contains(member.id()));
     return receiver.downloadState(
         peers,
         minimumIndex,
-        needsAllHistory ? Long.MAX_VALUE : node.config().get(Settings.COPY_HISTORY_SIZE));
+        survey.needsAllHistory() ? Long.MAX_VALUE : node.config().get(Settings.COPY_HISTORY_SIZE));
   }
 
   private boolean isPeerVerified(Member peer) {
