@@ -68,6 +68,32 @@ is the one place that the agent can write and that its workers see. Only the ind
 Blobs were in the cache directory's sibling `.blobs`. An agent then failed to start where 0.3 had served: if it could not write the parent, or after root had run it once.
 Beside the socket, 4 GiB of blobs would fill `/run`. They are now in a subdirectory of the cache directory for each user, and an unusable default fails only blobs.
 
+## Results
+
+At ddea02b6, on 4 of 32 cores of a host with a load of about 100, with one durable server each. Records have 1 KiB. Each cell is the range of three alternating runs.
+`time_reads.py --seconds 0.4`, in µs of wall time:
+
+| Job | ZEO, 4,000 objects | Tidemark | ZEO, 40,000 | Tidemark |
+|---|---|---|---|---|
+| `load` | 6.4-7.1 | 1.7-2.6 | 10.0-10.6 | 3.5-3.9 |
+| Activation | 30-34 | 20-25 | 33-38 | 25-26 |
+| Search, cached records | 134-149 | 124-134 | 205-244 | 204-229 |
+| Search, objects in memory | 22-23 | 20-21 | 20-22 | 16-19 |
+| Empty transaction | 16-22 | 14-20 | 17-19 | 16-17 |
+| Open and close | 11-12 | 22-24 | 12-14 | 22-25 |
+
+With `--commit-rate 200`, the first column's `load` took 9.7-10.0 against 2.6-2.7, and its empty transaction 20-23 against 18-20.
+The jobs of `compare_zeo.py --clients 1 --seconds 1`, per second:
+
+| Job | ZEO, 4,000 objects | Before | After | ZEO, 40,000 | After |
+|---|---|---|---|---|---|
+| Add | 243-371 | 93-162 | 65-247 | 203-291 | 92-195 |
+| Update | 181-382 | 120-168 | 74-318 | 201-330 | 100-212 |
+| Cold read | 2,453-3,179 | 9,966-11,816 | 7,151-13,026 | 1,972-3,002 | 9,873-15,664 |
+| Warm read | 29,121-35,459 | 11,797-12,672 | 29,875-41,833 | 23,798-35,878 | 35,618-41,565 |
+
+One writer was slower than on ZEO, before and after. Those runs time a JVM's first seconds on a shared disk, and the cause was not isolated. What the table's write costs a cold read is below this noise.
+
 ## Planted bugs
 
 `test_shared_records_stress.py` races commits, evictions from a table of 64 KiB, and kills of the agent with checked reads of forked workers.
