@@ -107,7 +107,7 @@ public final class BatchCommand extends ScenarioCommand {
     if (workloadName == WorkloadName.VANDEL) {
       return super.runOnCluster(cluster, work, log);
     }
-    Driver servers = Drivers.createForCluster(cluster, work.resolve("caches"));
+    Driver servers = Drivers.createForCluster(cluster, cacheOptions.resolveDirectory(work));
     ScenarioReport.Builder report = new ScenarioReport.Builder();
     try (ExamplePublisherDriver driver = new ExamplePublisherDriver(servers, clientCount);
         PublishingWorkload workload =

@@ -3,6 +3,7 @@ package dev.tidemark.benchmark.scenario;
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.load.Population;
 import dev.tidemark.benchmark.load.Verification;
+import dev.tidemark.benchmark.setup.CacheOptions;
 import dev.tidemark.benchmark.setup.ClusterOptions;
 import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.setup.Options;
@@ -58,6 +59,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
   Duration warmUp = Duration.ofSeconds(15);
 
   @Mixin private ClusterOptions clusterOptions;
+  @Mixin CacheOptions cacheOptions;
   @Mixin private OutputOptions output;
 
   ScenarioCommand(int defaultClientCount) {
@@ -77,7 +79,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
   /** Populates {@code cluster} for the {@code vandel} workload, and calls {@link #runScenario}. */
   ScenarioReport runOnCluster(LocalCluster cluster, WorkDirectory work, Consumer<String> log)
       throws IOException, InterruptedException {
-    Path caches = work.resolve("caches");
+    Path caches = cacheOptions.resolveDirectory(work);
     Path record = work.resolve("record");
     Driver driver = Drivers.createForCluster(cluster, caches);
     ScenarioReport.Builder figures = new ScenarioReport.Builder();

@@ -54,12 +54,7 @@ public final class ServerOptions {
       description = "Each server's heap with --cold. Default: 2GiB.")
   private long coldHeapBytes = 2L << 30;
 
-  @Option(
-      names = "--cache-directory",
-      paramLabel = "DIRECTORY",
-      description =
-          "Keep the clients' caches in a temporary directory here, off the servers' disk.")
-  private @Nullable Path cacheParent;
+  @Mixin private final CacheOptions cacheOptions = new CacheOptions();
 
   public boolean isExternal() {
     return addresses != null;
@@ -77,8 +72,7 @@ public final class ServerOptions {
 
   /** Starts the cluster in {@code work}, unless {@code --servers} names one. */
   public Servers openServers(WorkDirectory work, Consumer<String> log) throws IOException {
-    Path caches =
-        cacheParent == null ? work.resolve("caches") : work.createTemporaryDirectory(cacheParent);
+    Path caches = cacheOptions.resolveDirectory(work);
     if (addresses != null) {
       return new Servers(Drivers.createForServers(addresses, certificates, caches), () -> {});
     }
