@@ -103,7 +103,8 @@ public final class JobsCommand extends ScenarioCommand {
   /** Runs each job, beside the load of {@code fleet} unless that is null. */
   private void runJobs(Testbed testbed, @Nullable Fleet fleet, ScenarioReport.Builder report)
       throws IOException, InterruptedException {
-    Path directory = Files.createDirectory(testbed.cluster().getDirectory().path().resolveSibling("jobs"));
+    Path directory =
+        Files.createDirectory(testbed.cluster().getDirectory().path().resolveSibling("jobs"));
     for (OperatorJobKind kind : jobKinds) {
       String name = kind + (fleet == null ? " alone" : " loaded");
       testbed.log().accept("running the job: " + name);

@@ -20,6 +20,7 @@ final class ByteDelta {
   private static final int BLOCK_BYTES = 32;
   private static final int MIN_COPY_BYTES = 16;
   private static final int MAX_INSTRUCTION_BYTES = 15;
+  private static final int MAX_PROBE_STRIDE = 7;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -41,7 +42,7 @@ final class ByteDelta {
       if (!matchesAt(base, baseOffset, target, offset)) {
         baseOffset = blockOffsets[getSlot(target, offset, blockOffsets.length)];
         if (!matchesAt(base, baseOffset, target, offset)) {
-          offset++;
+          offset += getProbeStride(offset - literalStart);
           continue;
         }
       }
@@ -63,6 +64,14 @@ final class ByteDelta {
     }
     putInstruction(output, target, literalStart, target.length, 0, 0);
     return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /**
+   * Probes less often in a long literal, as LZ4 does. A copy is extended backward to its start, so
+   * only short ones are missed. The stride is odd, so that it reaches the start of a hashed block.
+   */
+  private static int getProbeStride(int literalLength) {
+    return Math.min(MAX_PROBE_STRIDE, literalLength / Long.BYTES | 1);
   }
 
   /** Applies the remaining bytes of {@code delta} to the array that they were encoded against. */

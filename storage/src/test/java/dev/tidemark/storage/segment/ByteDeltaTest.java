@@ -43,6 +43,19 @@ final class ByteDeltaTest {
     assertThat(ByteDelta.encodeDelta(base, target.toByteArray(), 1000)).hasSizeLessThan(5 * 15);
   }
 
+  @Test
+  void longInsertionOfAnyAlignmentCostsItsOwnBytes() {
+    byte[] base = createBytes(2000, 256);
+    for (int length = 100; length < 400; length++) {
+      ByteArrayOutputStream target = new ByteArrayOutputStream();
+      target.write(base, 0, 700);
+      target.writeBytes(createBytes(length, 256));
+      target.write(base, 700, 1300);
+      assertThat(ByteDelta.encodeDelta(base, target.toByteArray(), 1000))
+          .hasSizeLessThan(length + 15);
+    }
+  }
+
   private byte[] createBytes(int length, int valueCount) {
     byte[] bytes = new byte[length];
     for (int index = 0; index < length; index++) {
