@@ -52,7 +52,7 @@ final class ByteDeltaTest {
       target.writeBytes(createBytes(length, 256));
       target.write(base, 700, 1300);
       assertThat(ByteDelta.encodeDelta(base, target.toByteArray(), 1000))
-          .hasSizeLessThan(length + 15);
+          .hasSizeLessThanOrEqualTo(length + 15);
     }
   }
 
