@@ -59,6 +59,34 @@ With callers that park, 5 or 6 client loops instead of 32 cut the context switch
 **The number of carriers is the application's.** Twelve instead of 32 cut the threads in run queues from 11 to 2, because a task then waits in the pool's queue, which any free carrier serves,
 instead of behind one CPU. The library must not change that setting, and the score counts only defaults, so the benchmark does not set it. [The client's page](../docs/client.md#threads) recommends it for a shared host.
 
+## Result
+
+14def662 with the same switches, on another host, with at most 0.3 cores of steal time unless stated. The changes were not separated again.
+
+| Standalone | 12x | 14x | 16x |
+|---|---|---|---|
+| **Defaults** | 3.6 / 15; 4.0 / 26. 13.4 + 9.6 cores | 24 / 69 | |
+| Callers always park | | 37 / 204 | |
+| The server does not poll; its loops and the clients' have short slices | | 5.8 / 23; 14.5 + 7.6 cores | |
+| The server on Shenandoah | 10 / 52; 8.5 / 31, with 1.2 cores of steal time | 24 / 80; without polling and with short slices 19 / 61 | 30 / 107 |
+| The same with 14 loops | 7.2 / 64 | 11 / 74; 53 / 1,139, without polling | 24 / 328 |
+
+**12x held in one step of two**, where it had 8.8 to 14 / 34 to 36 before. A transaction takes about 255 µs of the clients and 185 of the server, or 1.9 cores for each 1x, against 2.3 at 10x before.
+The longest installation of merges in a step still took 9 to 16 ms, most of it CPU time, so **their new limit showed no clear gain**.
+
+**The server stays on ZGC.** Shenandoah's good steps above had a fixed, pre-touched heap of 6 GiB with huge pages. With the default heap, and a young collection every second to bound its garbage,
+the collectors took 1.9 to 2.6 cores instead of 0.7, and the server 9 to 11 GB instead of 4.6.
+
+**`vandel` may pay for the fewer loops.** At 5x its clients' CPU time fell from 616 to 536 µs, but the render p99 of its quietest periods rose from 2.3 to 3.1 ms to 5.3 to 7. The hosts differed, and each of the 8 loops was 56% busy.
+
+## What is left
+
+- **A server that stops polling near the limit**, with short slices for its loops. It saves two cores, and had the best step in two comparisons on ZGC, but showed no gain on Shenandoah. Polling helps at low load, so it needs a rule for the switch.
+- **Three servers sometimes stay congested for seconds**, from 8x on, and did so before these changes. Other steps had 4.8 / 28 and 11 / 35 at 8x. In a congested one, thousands of transactions reserve, the median vote waits over 200 ms
+  at the primary, and the estimated apply backlog reaches its limit of 50 ms, while 11 to 13 CPUs are idle. The median entry still takes under 2 ms, and the queue before the log 12 ms. So most of the wait is for admission or locks. Once the primary changed.
+  The cause was not found: an overload on four cores showed no costly step in the commit loop.
+- **Installing a merge** copies up to 6 MiB twice on the apply thread of a standalone server.
+
 ## Beside CPU-bound processes
 
 `experiments/open-loop`, 4991a48d and 14def662 alternately, on 4 CPUs of a very busy host, with a server that polls. p50 in µs of three steps:
@@ -72,4 +100,5 @@ instead of behind one CPU. The library must not change that setting, and the sco
 ## Wrong guesses
 
 - Platform threads would be cheaper, since they skip the carriers' pool. They used as much CPU time, and had longer tails.
+- The server's collector would be the next gain.
 - The edit p99 would come from late merges, the log's two writes or its pacing. None of them showed.
