@@ -29,6 +29,7 @@
     <module>testkit</module>
     <module>agent</module>
     <module>operations</module>
+    <module>spring</module>
     <module>examples</module>
     <module>benchmark</module>
     <module>cli</module>
@@ -380,6 +381,9 @@
     <!-- Compiles into a directory of its own, so that bin/test can analyse while the tests run. -->
     <profile>
       <id>analysis</id>
+      <modules>
+        <module>examples/newsroom/analysis-pom.xml</module>
+      </modules>
       <build>
         <directory>${project.basedir}/target/analysis</directory>
       </build>

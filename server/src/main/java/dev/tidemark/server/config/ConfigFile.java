@@ -2,7 +2,6 @@ package dev.tidemark.server.config;
 
 import dev.tidemark.base.Units;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.command.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -16,8 +15,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.toml.TomlMapper;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.dataformat.toml.TomlFactory;
 
 /**
  * The text of a configuration file, before validation.
@@ -32,21 +34,6 @@ public record ConfigFile(Map<String, String> settings, List<Map<String, String>>
   /** Describes a server with these settings in a cluster of {@code members}. */
   public static ConfigFile create(Map<String, String> settings, List<Member> members) {
     return new ConfigFile(settings, members.stream().map(ConfigFile::describeMember).toList());
-  }
-
-  public static ConfigFile read(Path file) {
-    Map<String, String> settings = new LinkedHashMap<>();
-    List<Map<String, String>> members = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> property : parseToml(file).properties()) {
-      if (property.getKey().equals(MEMBERS_KEY) && property.getValue().isArray()) {
-        for (JsonNode member : property.getValue()) {
-          members.add(flatten("", member, new LinkedHashMap<>(), file));
-        }
-      } else {
-        flatten(property.getKey(), property.getValue(), settings, file);
-      }
-    }
-    return new ConfigFile(settings, members);
   }
 
   public String formatToml() {
@@ -67,12 +54,11 @@ public record ConfigFile(Map<String, String> settings, List<Map<String, String>>
 
   private static String formatTable(Map<String, String> table) {
     StringBuilder text = new StringBuilder();
-    // A JSON string is also a TOML basic string.
     table.forEach(
         (name, value) ->
             text.append(name)
                 .append(" = ")
-                .append(value.matches("0|[1-9]\\d{0,8}|true|false") ? value : Json.format(value))
+                .append(value.matches("0|[1-9]\\d{0,8}|true|false") ? value : quoteString(value))
                 .append('\n'));
     return text.toString();
   }
@@ -86,7 +72,11 @@ public record ConfigFile(Map<String, String> settings, List<Map<String, String>>
     return table;
   }
 
-  private static JsonNode parseToml(Path file) {
+  /**
+   * Uses no Jackson mapper. One needs recent annotations, which the test of an application that
+   * embeds a server may lack: Spring Boot 3.5 imposes older ones.
+   */
+  public static ConfigFile read(Path file) {
     try {
       if (!Files.isRegularFile(file)) {
         throw SettingValues.createError(
@@ -97,7 +87,10 @@ public record ConfigFile(Map<String, String> settings, List<Map<String, String>>
             file, "the file exceeds the limit of " + Units.formatBytes(MAX_FILE_BYTES));
       }
       // Some editors start a UTF-8 file with a byte order mark.
-      return new TomlMapper().readTree(Files.readString(file).replaceFirst("^\uFEFF", ""));
+      String text = Files.readString(file).replaceFirst("^\uFEFF", "");
+      try (JsonParser parser = new TomlFactory().createParser(ObjectReadContext.empty(), text)) {
+        return readDocument(parser, file);
+      }
     } catch (CharacterCodingException _) {
       throw SettingValues.createError(file, "the file is not UTF-8 text");
     } catch (IOException failure) {
@@ -110,17 +103,43 @@ public record ConfigFile(Map<String, String> settings, List<Map<String, String>>
     }
   }
 
+  private static ConfigFile readDocument(JsonParser parser, Path file) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    List<Map<String, String>> members = new ArrayList<>();
+    parser.nextToken();
+    for (String name; (name = parser.nextName()) != null; ) {
+      if (parser.nextToken() == JsonToken.START_ARRAY && name.equals(MEMBERS_KEY)) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          members.add(flatten("", parser, new LinkedHashMap<>(), file));
+        }
+      } else {
+        flatten(name, parser, settings, file);
+      }
+    }
+    return new ConfigFile(settings, members);
+  }
+
+  /** Adds the value at the parser's current token to {@code values}, and returns those. */
   private static Map<String, String> flatten(
-      String name, JsonNode node, Map<String, String> values, Path file) {
-    if (node.isArray()) {
+      String name, JsonParser parser, Map<String, String> values, Path file) {
+    if (parser.currentToken() == JsonToken.START_ARRAY) {
       throw SettingValues.createError(file, name + ": expected a single value, not an array");
-    } else if (node.isObject()) {
+    } else if (parser.currentToken() == JsonToken.START_OBJECT) {
       String prefix = name.isEmpty() ? "" : name + ".";
-      node.properties()
-          .forEach(child -> flatten(prefix + child.getKey(), child.getValue(), values, file));
+      for (String childName; (childName = parser.nextName()) != null; ) {
+        parser.nextToken();
+        flatten(prefix + childName, parser, values, file);
+      }
     } else {
-      values.put(name, node.asString());
+      values.put(name, parser.getString());
     }
     return values;
+  }
+
+  /** A JSON string is also a TOML basic string. */
+  private static String quoteString(String value) {
+    StringBuilder quoted = new StringBuilder("\"");
+    JsonStringEncoder.getInstance().quoteAsString(value, quoted);
+    return quoted.append('"').toString();
   }
 }

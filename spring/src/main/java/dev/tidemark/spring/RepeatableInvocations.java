@@ -1,0 +1,93 @@
+package dev.tidemark.spring;
+
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Method;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.PriorityOrdered;
+import org.springframework.transaction.interceptor.BeanFactoryTransactionAttributeSourceAdvisor;
+
+/**
+ * Lets Spring's transaction interceptor run a method more than once. By itself, a second attempt
+ * would skip the advice inside the transaction's, such as validation, and would end with a checked
+ * exception that only the first attempt threw.
+ */
+final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered {
+  private static final class Invocation implements MethodInvocation {
+    private final ProxyMethodInvocation original;
+
+    /** The latest exception of any attempt. */
+    private @Nullable Throwable failure;
+
+    private boolean hasLastAttemptReturned;
+    private @Nullable Object result;
+
+    Invocation(ProxyMethodInvocation original) {
+      this.original = original;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only that instance is from an earlier attempt.
+    @Nullable Object runThrough(MethodInterceptor interceptor) throws Throwable {
+      try {
+        return interceptor.invoke(this);
+      } catch (Throwable thrown) {
+        if (hasLastAttemptReturned && thrown == failure) {
+          return result;
+        }
+        throw thrown;
+      }
+    }
+
+    @Override
+    public @Nullable Object proceed() throws Throwable {
+      hasLastAttemptReturned = false;
+      try {
+        result = original.invocableClone().proceed();
+      } catch (Throwable thrown) {
+        failure = thrown;
+        throw thrown;
+      }
+      hasLastAttemptReturned = true;
+      return result;
+    }
+
+    @Override
+    public Method getMethod() {
+      return original.getMethod();
+    }
+
+    @Override
+    public @Nullable Object[] getArguments() {
+      return original.getArguments();
+    }
+
+    @Override
+    public @Nullable Object getThis() {
+      return original.getThis();
+    }
+
+    @Override
+    public AccessibleObject getStaticPart() {
+      return original.getStaticPart();
+    }
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String beanName) {
+    if (bean instanceof BeanFactoryTransactionAttributeSourceAdvisor advisor
+        && advisor.getAdvice() instanceof MethodInterceptor interceptor) {
+      MethodInterceptor repeatable =
+          invocation -> new Invocation((ProxyMethodInvocation) invocation).runThrough(interceptor);
+      advisor.setAdvice(repeatable);
+    }
+    return bean;
+  }
+
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+}

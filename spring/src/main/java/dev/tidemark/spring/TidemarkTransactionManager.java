@@ -1,0 +1,192 @@
+package dev.tidemark.spring;
+
+import dev.tidemark.client.CommitOutcomeUnknownException;
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.objects.ObjectDatabase;
+import dev.tidemark.objects.ObjectTransaction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.TransactionSystemException;
+import org.springframework.transaction.interceptor.TransactionAttribute;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
+import org.springframework.transaction.support.CallbackPreferringPlatformTransactionManager;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.SmartTransactionObject;
+import org.springframework.transaction.support.TransactionCallback;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * Runs {@code @Transactional} methods and {@code TransactionTemplate} callbacks with the retries of
+ * {@link ObjectDatabase#run}, so <b>the one that starts a transaction may run more than once</b>.
+ * Each attempt is a whole Spring transaction, with its own synchronizations. A transaction from
+ * {@link #getTransaction} is not retried.
+ */
+public final class TidemarkTransactionManager extends AbstractPlatformTransactionManager
+    implements CallbackPreferringPlatformTransactionManager {
+  /** Spring's view of one transactional scope. */
+  private static final class Scope implements SmartTransactionObject {
+    @Nullable TransactionHolder holder;
+
+    TransactionHolder getHolder() {
+      return Objects.requireNonNull(holder);
+    }
+
+    @Override
+    public boolean isRollbackOnly() {
+      return getHolder().isRollbackOnly();
+    }
+  }
+
+  private final transient ObjectDatabase database;
+
+  /** Passes the client's attempt through {@link #getTransaction} to {@link #doBegin}. */
+  private final transient ScopedValue<Transaction> attempt = ScopedValue.newInstance();
+
+  public TidemarkTransactionManager(ObjectDatabase database) {
+    this.database = database;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T execute(
+      @Nullable TransactionDefinition givenDefinition, TransactionCallback<T> callback) {
+    TransactionDefinition definition =
+        Objects.requireNonNullElse(givenDefinition, TransactionDefinition.withDefaults());
+    TransactionHolder outer = TransactionHolder.findHolder(database);
+    TransactionFunction<Transaction, T> body =
+        transaction ->
+            completeScope(
+                ScopedValue.where(attempt, transaction).call(() -> getTransaction(definition)),
+                callback);
+    int propagation = definition.getPropagationBehavior();
+    if (propagation == TransactionDefinition.PROPAGATION_REQUIRES_NEW) {
+      return database.getClient().runIndependently(body);
+    }
+    if (outer == null
+        && (propagation == TransactionDefinition.PROPAGATION_REQUIRED
+            || propagation == TransactionDefinition.PROPAGATION_NESTED)) {
+      return database.getClient().run(body);
+    }
+    if (outer != null) {
+      if (propagation == TransactionDefinition.PROPAGATION_NOT_SUPPORTED) {
+        throw new IllegalTransactionStateException(
+            "NOT_SUPPORTED cannot suspend a Tidemark transaction, whose retry would repeat the call."
+                + " Call it after the commit, or use REQUIRES_NEW");
+      }
+      applyIsolation(outer.transaction, definition);
+    }
+    return completeScope(getTransaction(definition), callback);
+  }
+
+  @Override
+  protected Object doGetTransaction() {
+    Scope scope = new Scope();
+    scope.holder = TransactionHolder.findHolder(database);
+    return scope;
+  }
+
+  @Override
+  protected boolean isExistingTransaction(Object scope) {
+    return ((Scope) scope).holder != null;
+  }
+
+  @Override
+  protected void doBegin(Object scope, TransactionDefinition definition) {
+    ObjectTransaction transaction =
+        attempt.isBound() ? database.wrap(attempt.get()) : database.begin();
+    try {
+      applyIsolation(transaction, definition);
+      if (definition instanceof TransactionAttribute attribute
+          && !attribute.getLabels().isEmpty()) {
+        transaction.setLabel(String.join(" ", attribute.getLabels()));
+      }
+    } catch (RuntimeException failure) {
+      transaction.close();
+      throw failure;
+    }
+    TransactionHolder holder = new TransactionHolder(transaction, definition.isReadOnly());
+    int timeoutSeconds = determineTimeout(definition);
+    if (timeoutSeconds != TransactionDefinition.TIMEOUT_DEFAULT) {
+      holder.setTimeoutInSeconds(timeoutSeconds);
+    }
+    ((Scope) scope).holder = holder;
+    TransactionSynchronizationManager.bindResource(database, holder);
+  }
+
+  @Override
+  protected Object doSuspend(Object scope) {
+    ((Scope) scope).holder = null;
+    return TransactionSynchronizationManager.unbindResource(database);
+  }
+
+  @Override
+  protected void doResume(@Nullable Object scope, Object holder) {
+    TransactionSynchronizationManager.bindResource(database, holder);
+  }
+
+  @Override
+  protected void prepareForCommit(DefaultTransactionStatus status) {
+    if (status.isNewTransaction()) {
+      getHolder(status).checkTimeout();
+    }
+  }
+
+  @Override
+  protected void doCommit(DefaultTransactionStatus status) {
+    try {
+      getHolder(status).transaction.commit();
+    } catch (CommitOutcomeUnknownException unknown) {
+      // After any other type of exception, Spring tells synchronizations that it rolled back.
+      throw new TransactionSystemException("The outcome of the commit is unknown", unknown);
+    }
+  }
+
+  @Override
+  protected void doRollback(DefaultTransactionStatus status) {
+    getHolder(status).transaction.unwrap().abort();
+  }
+
+  @Override
+  protected void doSetRollbackOnly(DefaultTransactionStatus status) {
+    getHolder(status).setRollbackOnly();
+  }
+
+  @Override
+  protected void doCleanupAfterCompletion(Object scope) {
+    TransactionSynchronizationManager.unbindResource(database);
+    ((Scope) scope).getHolder().transaction.close();
+  }
+
+  private <T extends @Nullable Object> T completeScope(
+      TransactionStatus status, TransactionCallback<T> callback) {
+    T result;
+    try {
+      result = callback.doInTransaction(status);
+    } catch (Throwable failure) {
+      rollback(status);
+      throw failure;
+    }
+    try {
+      commit(status);
+    } catch (TransactionSystemException failure) {
+      throw failure.getCause() instanceof CommitOutcomeUnknownException unknown ? unknown : failure;
+    }
+    return result;
+  }
+
+  /** Snapshot isolation satisfies every weaker level. */
+  private static void applyIsolation(
+      ObjectTransaction transaction, TransactionDefinition definition) {
+    if (definition.getIsolationLevel() == TransactionDefinition.ISOLATION_SERIALIZABLE) {
+      transaction.setIsolation(Isolation.SERIALIZABLE);
+    }
+  }
+
+  private static TransactionHolder getHolder(DefaultTransactionStatus status) {
+    return ((Scope) status.getTransaction()).getHolder();
+  }
+}
