@@ -19,14 +19,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.*;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -40,6 +39,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,12 +79,18 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
                 .protocols("TLSv1.3")
                 .build();
 
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = createGroup(new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true));
     loop = group.next();
+  }
+
+  /** Their successor is absent from Netty 4.1, which Spring Boot 3.5 gives an embedded server. */
+  @SuppressWarnings("deprecation")
+  private static EventLoopGroup createGroup(ThreadFactory threadFactory) {
+    // A conditional expression would make the verifier load that successor, as their superclass.
+    if (Epoll.isAvailable()) {
+      return new EpollEventLoopGroup(1, threadFactory);
+    }
+    return new NioEventLoopGroup(1, threadFactory);
   }
 
   @Override
