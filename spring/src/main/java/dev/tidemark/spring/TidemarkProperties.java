@@ -31,7 +31,8 @@ public record TidemarkProperties(
     @Nullable Isolation isolation,
     @Nullable Duration unavailableTimeout,
     @Nullable Duration commitTimeout,
-    @Nullable Duration retryTimeout) {
+    @Nullable Duration retryTimeout,
+    @Nullable Duration slowTransactionThreshold) {
   private static final long MEMORY_CACHE_BYTES = 256 << 20;
 
   TidemarkClientBuilder createBuilder() {
@@ -53,6 +54,7 @@ public record TidemarkProperties(
     Optional.ofNullable(unavailableTimeout).ifPresent(builder::unavailableTimeout);
     Optional.ofNullable(commitTimeout).ifPresent(builder::commitTimeout);
     Optional.ofNullable(retryTimeout).ifPresent(builder::retryTimeout);
+    Optional.ofNullable(slowTransactionThreshold).ifPresent(builder::slowTransactionThreshold);
     return builder;
   }
 }
