@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.base.Units;
+import dev.tidemark.operations.Cluster;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -85,8 +86,9 @@ final class StatusCommand implements Callable<Integer> {
       throw new CommandException(ExitCode.UNAVAILABLE, status.describeMissingPrimary());
     }
     if (conflicts) {
-      try (ControlClient primary = connection.connect(status.primary())) {
-        ConflictReport report = ConflictReport.fetch(primary);
+      try (ControlClient primary = connection.connect(status.primary());
+          Cluster cluster = new Cluster(connection, "status")) {
+        ConflictReport report = ConflictReport.fetch(primary, cluster.getClient());
         output.printResult(report, report::formatText);
       }
     }

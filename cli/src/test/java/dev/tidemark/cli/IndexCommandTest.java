@@ -150,8 +150,7 @@ class IndexCommandTest {
         server, expectedCode, Stream.concat(Stream.of("index"), Stream.of(arguments)).toArray());
   }
 
-  private static String runCommand(
-      EmbeddedServer server, ExitCode expectedCode, Object... arguments) {
+  static String runCommand(EmbeddedServer server, ExitCode expectedCode, Object... arguments) {
     CommandResult result =
         CommandResult.runCommand(
             Stream.concat(Stream.of(arguments), Stream.of("--servers", server.getAddress()))

@@ -5,6 +5,10 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.TreeEntry;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -67,6 +71,50 @@ public final class CollectionAdmin {
   public List<IndexStatus> listIndexes() {
     CollectionVersion collection = readCollection();
     return collection.indexes.stream().map(index -> describeIndex(collection, index)).toList();
+  }
+
+  /**
+   * Returns the OIDs of the first {@code limit} members with a key, in the order of the index.
+   *
+   * @param keyTexts the key, or the first components of a record key. A reference is its OID, bytes
+   *     are hexadecimal, and times are in ISO 8601
+   * @throws NoSuchElementException if the collection has no such index
+   * @throws IllegalArgumentException if the texts do not fit the type of its keys
+   */
+  public List<Long> findMemberOids(String indexName, List<String> keyTexts, int limit) {
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      CollectionVersion collection = CollectionVersion.getVersion(snapshot, collectionOid);
+      StoredIndex index = collection.stored.findIndex(indexName);
+      if (index == null) {
+        throw new NoSuchElementException(
+            "The collection %s has no index %s; its indexes are %s"
+                .formatted(
+                    collection.stored.name(),
+                    indexName,
+                    collection.indexes.stream().map(StoredIndex::name).toList()));
+      }
+      if (!collection.isComplete(index)) {
+        throw new IncompleteIndexException(
+            "The index %s is %s. Run 'tidemark index build' or 'rebuild'"
+                .formatted(indexName, describeIndex(collection, index).state()));
+      }
+      IndexDefinition definition = index.getDefinition();
+      byte[] prefix =
+          definition
+              .key()
+              .getKeyLayout()
+              .encodeTexts(
+                  definition.hasWordKeys() && keyTexts.size() == 1
+                      ? List.of(Words.createKey(keyTexts.getFirst()))
+                      : keyTexts);
+      EntryCursor cursor =
+          snapshot.openMap(index.getHandle()).openCursor(KeyInterval.ofPrefix(prefix), false);
+      Set<Long> oids = new LinkedHashSet<>();
+      for (TreeEntry entry; oids.size() < limit && (entry = cursor.readNext()) != null; ) {
+        oids.add(MemberEntries.readMemberOid(definition, entry));
+      }
+      return List.copyOf(oids);
+    }
   }
 
   /**

@@ -20,25 +20,34 @@ public record CollectionLayout(
   public static List<CollectionLayout> listLayouts(TidemarkClient client) {
     List<CollectionLayout> layouts = new ArrayList<>();
     try (ObjectSnapshot snapshot = ObjectDatabase.open(client).beginLatest()) {
-      byte[] rootData = snapshot.unwrap().loadVersion(TidemarkClient.ROOT_OID).data();
-      if (rootData == null || !ObjectHeader.isTypedObject(rootData)) {
-        return layouts;
-      }
+      readCollections(snapshot)
+          .forEach((name, collection) -> layouts.add(createLayout(name, collection)));
+    }
+    return layouts;
+  }
+
+  /** Returns the collections by the names of their roots. */
+  static Map<String, CollectionVersion> readCollections(ObjectSnapshot snapshot) {
+    Map<String, CollectionVersion> collections = new LinkedHashMap<>();
+    byte[] rootData = snapshot.unwrap().loadVersion(TidemarkClient.ROOT_OID).data();
+    if (rootData != null && ObjectHeader.isTypedObject(rootData)) {
       for (Map.Entry<String, Ref<?>> root : snapshot.getRoots().entrySet()) {
         long oid = root.getValue().oid();
         if (ObjectHeader.isCollection(snapshot.unwrap().loadVersion(oid))) {
-          StoredCollection stored = CollectionVersion.getVersion(snapshot, oid).stored;
-          Map<Long, String> indexNames = new LinkedHashMap<>();
-          stored.indexes().forEach(index -> indexNames.put(index.root().oid(), index.name()));
-          stored
-              .counts()
-              .forEach(
-                  counts ->
-                      indexNames.put(counts.root().oid(), (counts.name() + " (counts)").strip()));
-          layouts.add(new CollectionLayout(root.getKey(), oid, stored.members().oid(), indexNames));
+          collections.put(root.getKey(), CollectionVersion.getVersion(snapshot, oid));
         }
       }
     }
-    return layouts;
+    return collections;
+  }
+
+  private static CollectionLayout createLayout(String name, CollectionVersion collection) {
+    StoredCollection stored = collection.stored;
+    Map<Long, String> indexNames = new LinkedHashMap<>();
+    stored.indexes().forEach(index -> indexNames.put(index.root().oid(), index.name()));
+    stored
+        .counts()
+        .forEach(counts -> indexNames.put(counts.root().oid(), counts.formatCountsName()));
+    return new CollectionLayout(name, collection.oid, stored.members().oid(), indexNames);
   }
 }

@@ -22,7 +22,7 @@ public record ConflictSubject(String collection, @Nullable String index, @Nullab
     }
     for (StoredIndex counts : stored.counts()) {
       if (counts.root().oid() == rootOid) {
-        return new ConflictSubject(stored.name(), (counts.name() + " (counts)").strip(), null);
+        return new ConflictSubject(stored.name(), counts.formatCountsName(), null);
       }
     }
     return stored.members().oid() == rootOid

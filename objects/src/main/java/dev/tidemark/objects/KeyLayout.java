@@ -4,12 +4,15 @@ import dev.tidemark.objects.codec.InstantText;
 import dev.tidemark.objects.codec.KeyReader;
 import dev.tidemark.objects.codec.KeyWriter;
 import dev.tidemark.tree.EntryField;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -86,6 +89,50 @@ final class KeyLayout {
     if (remainingScalars.hasNext()) {
       throw new ClassCastException("a list is stored in place of a scalar");
     }
+  }
+
+  /**
+   * Encodes the first scalars of a value from an operator's texts.
+   *
+   * @throws IllegalArgumentException if they do not fit the layout
+   */
+  byte[] encodeTexts(List<String> texts) {
+    if (texts.size() > scalars.size()) {
+      throw new IllegalArgumentException(
+          "The key has the components %s, but %s were given"
+              .formatted(listScalarLayouts(), texts.size()));
+    }
+    KeyWriter output = new KeyWriter();
+    for (int index = 0; index < texts.size(); index++) {
+      Scalar scalar = scalars.get(index);
+      String layout = scalar.codec().layout();
+      try {
+        scalar
+            .codec()
+            .write(output, scalar.conversion().apply(parseText(layout, texts.get(index))));
+      } catch (IllegalArgumentException | DateTimeException e) {
+        throw new IllegalArgumentException(
+            "'%s' is not a key of the type %s".formatted(texts.get(index), layout), e);
+      }
+    }
+    return output.toEncoded().data();
+  }
+
+  /** Returns the value that a {@link KeyEvaluator} would have for {@code text}. */
+  private static Object parseText(String layout, String text) {
+    return switch (layout) {
+      case "string" -> text;
+      case "integer", "ref" -> Long.parseLong(text.strip());
+      case "double" -> Double.parseDouble(text);
+      case "bytes" -> new Bytes(HexFormat.of().parseHex(text.strip()));
+      case "boolean" ->
+          switch (text.strip().toLowerCase(Locale.ROOT)) {
+            case "true" -> 1L;
+            case "false" -> 0L;
+            default -> throw new IllegalArgumentException("Expected true or false");
+          };
+      default -> text.strip();
+    };
   }
 
   /** Reads one value, and returns its scalars. */

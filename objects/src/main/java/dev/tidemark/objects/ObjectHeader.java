@@ -111,7 +111,7 @@ record ObjectHeader(
     }
   }
 
-  private static @Nullable ObjectHeader findHeader(ObjectVersion object) {
+  static @Nullable ObjectHeader findHeader(ObjectVersion object) {
     byte[] data = object.data();
     try {
       return data == null || !isTypedObject(data)

@@ -73,6 +73,11 @@ record StoredCollection(
       return definition.orElseThrow();
     }
 
+    /** Returns the name of this map of counts, for people. */
+    String formatCountsName() {
+      return (name + " (counts)").strip();
+    }
+
     boolean isBeingBuilt() {
       return state == State.BUILDING || state == State.REBUILDING;
     }

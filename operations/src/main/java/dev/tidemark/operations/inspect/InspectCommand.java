@@ -1,8 +1,11 @@
 package dev.tidemark.operations.inspect;
 
+import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.objects.CollectionAdmin;
+import dev.tidemark.objects.ObjectInspector;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.admin.CommitListing;
@@ -10,37 +13,45 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
-import dev.tidemark.server.command.Text;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.cbor.CBORMapper;
 
-/** Shows an object's retained versions, newest first. */
-@Command(name = "inspect", description = "Show an object's versions, decoded where they are CBOR.")
+/** Shows the retained versions of objects, newest first. */
+@Command(
+    name = "inspect",
+    description =
+        "Show an object's versions, or what they changed. Find it by its OID or by a key.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class InspectCommand implements Callable<Integer> {
-  private static final byte[] CBOR_MAGIC = HexFormat.of().parseHex("d9d9f7");
-  private static final int PREVIEW_BYTES = 64;
-
-  /** {@code data} is null for a delete; {@code value} is null unless the data is CBOR. */
-  record Revision(
-      long tid, String time, long[] references, byte @Nullable [] data, @Nullable JsonNode value) {}
-
   @Mixin private ConnectionOptions connection;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "OID", description = "The object; 0 is the root.")
-  private long oid;
+  @Parameters(
+      paramLabel = "OID|COLLECTION",
+      description = "The object, of which 0 is the root; or with --index and --key, a collection.")
+  private String target;
+
+  @Option(names = "--index", paramLabel = "NAME", description = "An index of the collection.")
+  private @Nullable String indexName;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "A key of that index. Repeat it for the components of a record key.")
+  private List<String> keyTexts = List.of();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "COUNT",
+      description = "The most members with that key to show. Default: 10.")
+  private int maxMemberCount = 10;
 
   @Option(
       names = "--versions",
@@ -48,73 +59,150 @@ public final class InspectCommand implements Callable<Integer> {
       description = "The most versions to show. Default: 10.")
   private int maxVersionCount = 10;
 
+  @Option(names = "--diff", description = "Show only the fields that each version changed.")
+  private boolean showsDifferences;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TID",
+      description = "Start with the version at this TID. Default: the current one.")
+  private @Nullable Long toTid;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TID",
+      description = "Show only the difference from the version at this TID.")
+  private @Nullable Long fromTid;
+
   @Override
   public Integer call() {
-    if (oid < 0 || oid > Limits.MAX_OID || maxVersionCount < 1) {
-      throw new CommandException(
-          ExitCode.USAGE, "Expected an OID from 0 to " + Limits.MAX_OID + " and --versions from 1");
-    }
-    List<Revision> revisions = new ArrayList<>();
+    checkOptions();
+    List<InspectedVersion> shown = new ArrayList<>();
+    List<String> lines = new ArrayList<>();
     try (Cluster cluster = new Cluster(connection, "inspect");
         ReadTransaction latest = cluster.pinLatest()) {
-      ObjectVersion version = latest.loadVersion(oid);
-      while (version != null && version.startTid() > 0) {
-        revisions.add(describe(cluster, version));
-        version = revisions.size() < maxVersionCount ? findPrevious(cluster, version) : null;
+      long endTid =
+          toTid == null ? latest.getSnapshotTid() : Math.min(toTid, latest.getSnapshotTid());
+      ObjectInspector inspector = new ObjectInspector(cluster.getClient());
+      List<Long> oids = indexName == null ? List.of(parseOid()) : findMembers(cluster, indexName);
+      for (long oid : oids.subList(0, Math.min(oids.size(), maxMemberCount))) {
+        List<InspectedVersion> versions =
+            loadVersions(cluster, oid, endTid).stream()
+                .map(version -> describeVersion(cluster, inspector, version))
+                .toList();
+        int shownCount =
+            fromTid != null ? versions.size() : Math.min(versions.size(), maxVersionCount);
+        shown.addAll(versions.subList(0, shownCount));
+        lines.add("Object " + oid);
+        addLines(versions, lines);
+      }
+      if (oids.size() > maxMemberCount) {
+        lines.add("More members have this key; raise --limit to show them");
       }
     }
-    if (revisions.isEmpty()) {
-      throw new CommandException(ExitCode.FAILURE, "Object " + oid + " does not exist");
-    }
-    output.printResult(
-        revisions,
-        () -> String.join("\n", revisions.stream().map(InspectCommand::formatRevision).toList()));
+    output.printResult(shown, () -> String.join("\n", lines));
     return ExitCode.SUCCESS.getCode();
   }
 
-  private static @Nullable ObjectVersion findPrevious(Cluster cluster, ObjectVersion version) {
-    try (ReadTransaction earlier = cluster.beginScan(version.startTid() - 1)) {
-      return earlier.loadVersion(version.oid());
-    } catch (SnapshotTooOldException _) {
-      return null;
+  private void checkOptions() {
+    if (maxVersionCount < 1 || maxMemberCount < 1 || maxMemberCount == Integer.MAX_VALUE) {
+      throw new CommandException(
+          ExitCode.USAGE, "Expected --versions and --limit from 1 to 2147483646");
+    }
+    if ((indexName == null) != keyTexts.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "Give --index and --key together");
+    }
+    if ((toTid != null && toTid < 1)
+        || (fromTid != null && (fromTid < 1 || (toTid != null && fromTid > toTid)))) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Expected 0 < --from <= --to, but got %s and %s".formatted(fromTid, toTid));
     }
   }
 
-  private static Revision describe(Cluster cluster, ObjectVersion version) {
-    long tid = version.startTid();
-    byte[] data = version.data();
-    return new Revision(
-        tid,
-        cluster.callAnyServer(server -> CommitListing.fetchTime(server, tid)).orElse("unknown"),
-        version.referencedOids(),
-        data,
-        data == null ? null : decode(data));
+  private long parseOid() {
+    if (!target.matches("[0-9]{1,13}") || Long.parseLong(target) > Limits.MAX_OID) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Expected an OID from 0 to %s, or a collection with --index and --key, but got '%s'"
+              .formatted(Limits.MAX_OID, target));
+    }
+    return Long.parseLong(target);
   }
 
-  /** Almost any bytes start like CBOR, so a value needs the magic tag or must be a container. */
-  private static @Nullable JsonNode decode(byte[] data) {
+  /** Returns one more member than is shown, if there is one. */
+  private List<Long> findMembers(Cluster cluster, String index) {
+    List<Long> oids;
     try {
-      JsonNode value = CBORMapper.shared().readTree(data);
-      return value.isContainer() || Arrays.mismatch(data, CBOR_MAGIC) == CBOR_MAGIC.length
-          ? value
-          : null;
-    } catch (JacksonException _) {
-      return null;
+      oids =
+          CollectionAdmin.open(cluster.getClient(), target)
+              .findMemberOids(index, keyTexts, maxMemberCount + 1);
+    } catch (NoSuchElementException | IllegalArgumentException e) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
+    }
+    if (oids.isEmpty()) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "No member of %s has the key %s in the index %s".formatted(target, keyTexts, index));
+    }
+    return oids;
+  }
+
+  /** With {@code --diff}, the last one may serve only as the base of the one before it. */
+  private List<ObjectVersion> loadVersions(Cluster cluster, long oid, long endTid) {
+    List<ObjectVersion> versions = new ArrayList<>();
+    ObjectVersion newest = loadVersion(cluster, oid, endTid);
+    if (newest.startTid() <= 0) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "Object " + oid + " does not exist" + (toTid == null ? "" : " at TID " + toTid));
+    }
+    versions.add(newest);
+    if (fromTid != null) {
+      ObjectVersion base = loadVersion(cluster, oid, Math.min(fromTid, endTid));
+      return base.startTid() > 0 ? List.of(newest, base) : versions;
+    }
+    try {
+      while (versions.size() - (showsDifferences ? 1 : 0) < maxVersionCount) {
+        ObjectVersion previous = loadVersion(cluster, oid, versions.getLast().startTid() - 1);
+        if (previous.startTid() <= 0) {
+          break;
+        }
+        versions.add(previous);
+      }
+    } catch (SnapshotTooOldException _) {
+      // Earlier versions are not retained.
+    }
+    return versions;
+  }
+
+  private static ObjectVersion loadVersion(Cluster cluster, long oid, long tid) {
+    try (ReadTransaction snapshot = cluster.beginScan(tid)) {
+      return snapshot.loadVersion(oid);
     }
   }
 
-  private static String formatRevision(Revision revision) {
-    String heading = "TID " + revision.tid() + " (" + revision.time() + "): ";
-    byte[] data = revision.data();
-    if (data == null) {
-      return heading + "deleted";
+  private static InspectedVersion describeVersion(
+      Cluster cluster, ObjectInspector inspector, ObjectVersion version) {
+    long tid = version.startTid();
+    CommitDetails commit = cluster.getClient().findCommit(tid).orElse(null);
+    String time =
+        cluster.callAnyServer(server -> CommitListing.fetchTime(server, tid)).orElse("unknown");
+    return InspectedVersion.create(version, time, commit, inspector.describeObject(version));
+  }
+
+  private void addLines(List<InspectedVersion> versions, List<String> lines) {
+    int count = fromTid != null ? 1 : Math.min(versions.size(), maxVersionCount);
+    for (int index = 0; index < count; index++) {
+      InspectedVersion version = versions.get(index);
+      lines.add(version.formatHeading());
+      if ((showsDifferences || fromTid != null) && index + 1 < versions.size()) {
+        lines.addAll(
+            RevisionText.formatDifference(
+                versions.get(index + 1).listValues(), version.listValues()));
+      } else {
+        lines.addAll(RevisionText.formatFields(version.listValues()));
+      }
     }
-    String content =
-        revision.value() != null
-            ? Text.escape(revision.value().toString())
-            : HexFormat.of().formatHex(data, 0, Math.min(data.length, PREVIEW_BYTES))
-                + (data.length > PREVIEW_BYTES ? "..." : "");
-    return "%s%s bytes, references %s\n  %s"
-        .formatted(heading, data.length, Arrays.toString(revision.references()), content);
   }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * connection's scheduler owns it.
  *
  * <p>TIDs are microseconds, but their difference also spans the idle time before a commit. So it is
- * capped by the time since the server last had no commit that the client has now confirmed to lack.
+ * capped by the age of the last moment whose commits the client has all confirmed.
  */
 final class ClientLag {
   /** Twice the longest interval between the pings of a running client. */
