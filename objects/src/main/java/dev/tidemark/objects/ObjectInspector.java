@@ -5,6 +5,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.codec.Cbor;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,8 @@ public final class ObjectInspector {
     }
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
-    return "%s... (%s bytes, CRC-32C %08x)".formatted(preview, bytes.length, checksum.getValue());
+    return String.format(
+        Locale.ROOT, "%s... (%s bytes, CRC-32C %08x)", preview, bytes.length, checksum.getValue());
   }
 
   private static void readValue(CBORParser parser, String path, Map<String, String> fields) {
