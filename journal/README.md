@@ -57,6 +57,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Reading maps in one round trip](map-queries.md)
 - [Joins: one round trip for a page](joins.md)
 - [Page tokens, unions and intersections](combined-queries.md)
+- [Jobs and subscriptions](jobs-and-subscriptions.md)
+- [The Spring Boot starter](spring.md)
 - [Counts in constant time](counts.md)
 - [The CPU time of typed reads and edits](publishing-cpu.md)
 - [Declared indexes](declared-indexes.md)
