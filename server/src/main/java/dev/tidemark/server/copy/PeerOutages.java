@@ -33,6 +33,11 @@ final class PeerOutages {
     return nowNanos - Objects.requireNonNull(outage).firstFailureNanos() < TIMEOUT_NANOS;
   }
 
+  /** Returns whether the last request to that peer has failed. */
+  boolean hasOutage(int memberId) {
+    return outagesByMemberId.containsKey(memberId);
+  }
+
   void recordAnswer(int memberId) {
     outagesByMemberId.remove(memberId);
   }

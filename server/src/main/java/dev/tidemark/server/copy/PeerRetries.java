@@ -24,7 +24,11 @@ final class PeerRetries {
   @Nullable Version askPeers(
       List<Member> peers, Function<Member, Version> request, StringBuilder reasons) {
     long startNanos = System.nanoTime();
+    // A silent peer costs a timeout, so it is asked last.
+    List<Member> failedPeers = peers.stream().filter(peer -> outages.hasOutage(peer.id())).toList();
     List<Member> remainingPeers = new ArrayList<>(peers);
+    remainingPeers.removeAll(failedPeers);
+    remainingPeers.addAll(failedPeers);
     while (true) {
       for (Member peer : List.copyOf(remainingPeers)) {
         try {

@@ -29,10 +29,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +128,27 @@ class PeerRepairTest {
         };
 
     assertThat(loadVersion(source, 10).envelope()).isEqualTo(ENVELOPE);
+  }
+
+  /** Bug 542. */
+  @Test
+  void asksSilentPeerLast() {
+    PeerRetries retries = new PeerRetries();
+    List<Integer> askedIds = new ArrayList<>();
+    Function<Member, Version> request =
+        peer -> {
+          askedIds.add(peer.id());
+          if (peer.id() == 1) {
+            throw new ControlException(ErrorCode.UNAVAILABLE, "silent");
+          }
+          return peerStore.load(OID, 10);
+        };
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(retries.askPeers(PEERS, request, new StringBuilder())).isNotNull();
+    }
+
+    assertThat(askedIds).containsExactly(1, 2, 2, 2);
   }
 
   @Test

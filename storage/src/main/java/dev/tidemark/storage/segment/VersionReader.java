@@ -156,7 +156,7 @@ final class VersionReader {
     if (snapshotTid < store.historyFloorTid && snapshotTid < Math.abs(store.index.getTid(oid))) {
       throw new DamagedRecordException(
           ("Object %s at TID %s is not on this server, whose store copy has the history after TID"
-                  + " %s; 'tidemark history trim' drops what no server has")
+                  + " %s. Use another server; if none has it, 'tidemark history trim' drops it")
               .formatted(oid, snapshotTid, store.historyFloorTid));
     }
     throw new DamagedRecordException(
