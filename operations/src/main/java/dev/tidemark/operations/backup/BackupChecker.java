@@ -9,6 +9,8 @@ import dev.tidemark.server.command.ExitCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
+import dev.tidemark.protocol.Tids;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds damage in a backup without reading all of it. Each check compares the presence and size of
- * every file, and the checksums of a sample that continues the previous one.
+ * every file, and the checksums of a sample that continues at the {@link CheckPosition}.
  */
 final class BackupChecker implements AutoCloseable {
   static final long SAMPLE_BYTES = 256 << 20;
@@ -28,8 +30,13 @@ final class BackupChecker implements AutoCloseable {
   private static final long BYTES_PER_SECOND = 32L << 20;
   private static final Duration MIN_LOCAL_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration MAX_INTERVAL = Duration.ofHours(1);
+
+  /** Every file is due once in this time. */
+  private static final Duration LOCAL_PERIOD = Duration.ofDays(7);
+
   /** An object store scrubs its own disks, and charges for each read. */
-  private static final Duration REMOTE_INTERVAL = Duration.ofHours(1);
+  private static final Duration REMOTE_PERIOD = Duration.ofDays(30);
 
   /** Listing millions of files takes at most a tenth of the time. */
   private static final int IDLE_FACTOR = 10;
@@ -55,8 +62,17 @@ final class BackupChecker implements AutoCloseable {
             failure);
   }
 
-  /** Reads whole files until they reach {@code sampleBytes}, and returns their size. */
-  long checkFiles(long sampleBytes) throws IOException {
+  /** Reads whole files until they reach {@code minBytes}. Files that are due remain so. */
+  void checkFiles(long minBytes) throws IOException {
+    var _ = checkSample(minBytes, writer.getCheckPosition().timeMicros());
+  }
+
+  /** Reads the files that are due at {@code now}, at least {@code minBytes}. Returns their size. */
+  long checkDueFiles(long minBytes, Instant now) throws IOException {
+    return checkSample(minBytes, Tids.fromInstant(now));
+  }
+
+  private long checkSample(long minBytes, long nowMicros) throws IOException {
     try {
       List<ArchiveFile> files = listFiles();
       Map<String, Long> sizesByName = repository.getStorage().listFiles();
@@ -68,11 +84,13 @@ final class BackupChecker implements AutoCloseable {
           damageByFile.put(file, damage);
         }
       }
-      List<ArchiveFile> sample = selectSample(files, sampleBytes);
-      long sizeBytes = sample.stream().mapToLong(ArchiveFile::sizeBytes).sum();
+      Duration period = repository.getStorage().isRemote() ? REMOTE_PERIOD : LOCAL_PERIOD;
+      CheckPosition.Sample sample =
+          writer.getCheckPosition().selectSample(files, minBytes, period, nowMicros);
+      long sizeBytes = sample.files().stream().mapToLong(ArchiveFile::sizeBytes).sum();
       Progress progress = new Progress("Verifying", sizeBytes);
       Parallel.map(
-              sample.stream(), READ_CONCURRENCY, file -> verifyFile(file, progress, damageByFile))
+              sample.files().stream(), READ_CONCURRENCY, file -> verifyFile(file, progress, damageByFile))
           .forEach(_ -> {});
       // Meanwhile the writer may have dropped and deleted a file.
       for (ArchiveFile file : damageByFile.isEmpty() ? List.<ArchiveFile>of() : listFiles()) {
@@ -81,8 +99,8 @@ final class BackupChecker implements AutoCloseable {
           throw damage;
         }
       }
-      if (!sample.isEmpty()) {
-        writer.setVerifiedName(sample.getLast().name());
+      if (!sample.files().isEmpty()) {
+        writer.setCheckPosition(sample.end());
       }
       return sizeBytes;
     } catch (CommandException damage) {
@@ -120,19 +138,6 @@ final class BackupChecker implements AutoCloseable {
     return writer.getManifest().listFiles(repository);
   }
 
-  private List<ArchiveFile> selectSample(List<ArchiveFile> files, long sampleBytes) {
-    String verifiedName = writer.getVerifiedName();
-    List<ArchiveFile> ordered = new ArrayList<>(files);
-    ordered.sort(
-        Comparator.comparing((ArchiveFile file) -> file.name().compareTo(verifiedName) <= 0)
-            .thenComparing(ArchiveFile::name));
-    int count = 0;
-    for (long sizeBytes = 0; count < ordered.size() && sizeBytes < sampleBytes; count++) {
-      sizeBytes += ordered.get(count).sizeBytes();
-    }
-    return ordered.subList(0, count);
-  }
-
   /** Repeats the check on a thread of its own, for a following backup. */
   void startChecks() {
     thread.start();
@@ -148,14 +153,15 @@ final class BackupChecker implements AutoCloseable {
 
   private void repeatChecks() {
     Duration minInterval =
-        repository.getStorage().isRemote() ? REMOTE_INTERVAL : MIN_LOCAL_INTERVAL;
+        repository.getStorage().isRemote() ? MAX_INTERVAL : MIN_LOCAL_INTERVAL;
     try {
-      for (Duration interval = minInterval; failure == null; ) {
+      for (Duration interval = MIN_LOCAL_INTERVAL; failure == null; ) {
         Thread.sleep(interval);
         long startNanos = System.nanoTime();
         Duration readTime = Duration.ofSeconds(runBackgroundCheck()).dividedBy(BYTES_PER_SECOND);
         Duration idleTime = Duration.ofNanos(IDLE_FACTOR * (System.nanoTime() - startNanos));
         interval = Collections.max(List.of(minInterval, readTime, idleTime));
+        interval = Collections.min(List.of(interval, MAX_INTERVAL));
       }
     } catch (InterruptedException _) {
       // The backup has ended.
@@ -164,7 +170,7 @@ final class BackupChecker implements AutoCloseable {
 
   private long runBackgroundCheck() {
     try {
-      return checkFiles(SAMPLE_BYTES);
+      return checkDueFiles(SAMPLE_BYTES, Instant.now());
     } catch (IOException unreadable) {
       failure = new UncheckedIOException(unreadable);
     } catch (RuntimeException found) {

@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param pendingFiles the large files of an unfinished base
  * @param position the last backed-up TID
  * @param updateTimeMicros the backup's wall clock when it read {@code position} and {@code nextOid}
- * @param verifiedName the file after which the next {@link BackupChecker} continues
+ * @param checkPosition where the next {@link BackupChecker} continues
  */
 public record BackupManifest(
     String format,
@@ -39,7 +39,7 @@ public record BackupManifest(
     HistoryPosition position,
     long nextOid,
     long updateTimeMicros,
-    String verifiedName) {
+    CheckPosition checkPosition) {
   public static final String FORMAT = "tidemark-backup/4";
 
   /**
@@ -57,6 +57,7 @@ public record BackupManifest(
 
   /** Returns the manifest of a backup whose increments will follow {@code start}. */
   static BackupManifest createEmpty(Location start, PagedList<BaseFile> pendingFiles) {
+    long nowMicros = Tids.fromInstant(Instant.now());
     return new BackupManifest(
         FORMAT,
         new WriterLease("", 0),
@@ -65,8 +66,8 @@ public record BackupManifest(
         PagedList.createEmpty(),
         start.position(),
         start.nextOid(),
-        Tids.fromInstant(Instant.now()),
-        "");
+        nowMicros,
+        new CheckPosition(0, nowMicros));
   }
 
   public static BackupManifest readFrom(Repository repository) throws IOException {
@@ -93,7 +94,9 @@ public record BackupManifest(
   private static void migrateFields(ObjectNode fields) {
     long lastTid = fields.path("position").path("tid").asLong(0);
     fields.put("updateTimeMicros", fields.path("updateTimeMicros").asLong(lastTid));
-    fields.put("verifiedName", "").putObject("writer").put("id", "").put("writeCount", 0);
+    // Each run of those versions compared all checksums.
+    fields.putObject("checkPosition").put("hash", 0).set("timeMicros", fields.get("updateTimeMicros"));
+    fields.putObject("writer").put("id", "").put("writeCount", 0);
     putList(fields, "pendingFiles");
 
     JsonNode increments = fields.required("increments");
@@ -178,7 +181,7 @@ public record BackupManifest(
     return files;
   }
 
-  BackupManifest withWriter(WriterLease newWriter, String newVerifiedName) {
+  BackupManifest withWriter(WriterLease newWriter, CheckPosition newCheckPosition) {
     return new BackupManifest(
         format,
         newWriter,
@@ -188,7 +191,7 @@ public record BackupManifest(
         position,
         nextOid,
         updateTimeMicros,
-        newVerifiedName);
+        newCheckPosition);
   }
 
   BackupManifest withBases(List<Base> newBases, PagedList<BaseFile> newPendingFiles) {
@@ -201,7 +204,7 @@ public record BackupManifest(
         position,
         nextOid,
         updateTimeMicros,
-        verifiedName);
+        checkPosition);
   }
 
   /** Adds the newest base, and drops the pending files. */
@@ -220,7 +223,7 @@ public record BackupManifest(
         position,
         nextOid,
         updateTimeMicros,
-        verifiedName);
+        checkPosition);
   }
 
   BackupManifest withEnd(PagedList<Increment> newIncrements, Location end) {
@@ -233,6 +236,6 @@ public record BackupManifest(
         end.position(),
         end.nextOid(),
         Tids.fromInstant(Instant.now()),
-        verifiedName);
+        checkPosition);
   }
 }

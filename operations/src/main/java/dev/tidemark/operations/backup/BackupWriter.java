@@ -54,8 +54,12 @@ final class BackupWriter implements AutoCloseable {
     reporter = new SuccessReporter(cluster, addresses);
   }
 
-  /** Takes over what an earlier run has left, and verifies {@code sampleBytes} of it. */
-  void prepareBackup(long sampleBytes) throws IOException {
+  /**
+   * Takes over what an earlier run has left, and verifies at least {@code sampleBytes} of it.
+   *
+   * @param defersDueFiles whether to leave the other due files to {@link #followCluster}
+   */
+  void prepareBackup(long sampleBytes, boolean defersDueFiles) throws IOException {
     BackupManifest manifest = writer.findManifest();
     if (manifest == null || manifest.bases().isEmpty()) {
       increments.restartChain();
@@ -66,7 +70,11 @@ final class BackupWriter implements AutoCloseable {
       }
     }
     writer.deleteUnlistedFiles();
-    checker.checkFiles(sampleBytes);
+    if (defersDueFiles) {
+      checker.checkFiles(sampleBytes);
+    } else {
+      var _ = checker.checkDueFiles(sampleBytes, Instant.now());
+    }
   }
 
   /** Brings the backup up to every commit saved before this call. */

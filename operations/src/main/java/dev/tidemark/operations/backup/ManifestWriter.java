@@ -55,7 +55,7 @@ final class ManifestWriter implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tidemark-backup-lease").daemon().factory());
   private volatile @Nullable BackupManifest manifest;
-  private volatile String verifiedName = "";
+  private volatile @Nullable CheckPosition newCheckPosition;
   private @Nullable String tag;
   private long writeCount;
   private long lastWriteNanos;
@@ -69,10 +69,8 @@ final class ManifestWriter implements AutoCloseable {
     Revision revision = repository.findManifest();
     if (revision != null) {
       revision = storage.isRemote() ? awaitLease(revision) : revision;
-      BackupManifest present = BackupManifest.decode(repository, revision);
-      manifest = present;
+      manifest = BackupManifest.decode(repository, revision);
       tag = revision.tag();
-      verifiedName = present.verifiedName();
     } else if (storage.isRemote() && !storage.listFiles().isEmpty()) {
       throw new CommandException(
           ExitCode.IN_USE,
@@ -124,13 +122,13 @@ final class ManifestWriter implements AutoCloseable {
     return present;
   }
 
-  String getVerifiedName() {
-    return verifiedName;
+  CheckPosition getCheckPosition() {
+    return Objects.requireNonNullElse(newCheckPosition, getManifest().checkPosition());
   }
 
   /** The next write saves it. */
-  void setVerifiedName(String name) {
-    verifiedName = name;
+  void setCheckPosition(CheckPosition position) {
+    newCheckPosition = position;
   }
 
   synchronized BackupManifest updateManifest(Update update) throws IOException {
@@ -144,7 +142,7 @@ final class ManifestWriter implements AutoCloseable {
 
   private void writeManifest(BackupManifest updated, String writerId) throws IOException {
     BackupManifest leased =
-        updated.withWriter(new WriterLease(writerId, ++writeCount), verifiedName);
+        updated.withWriter(new WriterLease(writerId, ++writeCount), Objects.requireNonNullElse(newCheckPosition, updated.checkPosition()));
     String newTag = repository.tryReplaceManifest(leased, tag);
     if (newTag == null) {
       // A write of this process may have succeeded without an answer.

@@ -25,6 +25,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -164,7 +169,7 @@ class BackupLifecycleTest {
         BackupWriter writer =
             new BackupWriter(
                 cluster, List.of(), manifestWriter, new BackupWriter.Schedule(null, null))) {
-      writer.prepareBackup(0);
+      writer.prepareBackup(0, /* defersDueFiles= */ false);
       writer.updateBackup();
     }
 
@@ -175,18 +180,62 @@ class BackupLifecycleTest {
   void samplesOfLaterRunsCoverEveryFileInTurn() throws Exception {
     fixture.storeText("base");
     fixture.runBackup().assertSuccess();
-    List<ArchiveFile> files = new ArrayList<>(TestBackups.listFiles(backup));
-    files.sort(Comparator.comparing(ArchiveFile::name));
-    Path lastFile = backup.resolve(files.getLast().name());
-    byte[] content = Files.readAllBytes(lastFile);
-    content[0] ^= 1;
-    Files.write(lastFile, content);
+    CheckPosition start = TestBackups.readManifest(backup).checkPosition();
+    List<ArchiveFile> files =
+        start
+            .selectSample(
+                TestBackups.listFiles(backup), Long.MAX_VALUE, Duration.ofDays(1), start.timeMicros())
+            .files();
+    assertThat(files).hasSameElementsAs(TestBackups.listFiles(backup));
+    damageFile(files.getLast());
 
     for (int run = 1; run < files.size(); run++) {
       checkOneFile();
     }
 
     assertThatThrownBy(this::checkOneFile).hasMessageContaining("fails its checksum");
+  }
+
+  /** Bug 520: new increments used up every sample, so the base was never read again. */
+  @Test
+  void dailyRunsReadEveryFileWithinAWeekWhileTheBackupGrows() {
+    List<ArchiveFile> files = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      files.add(new ArchiveFile(FileNames.createBaseName("objects/" + index), 512 << 20, 0));
+    }
+    CheckPosition position = new CheckPosition(0, 0);
+    Map<ArchiveFile, Integer> lastReadDays = new HashMap<>();
+    for (int day = 1; day <= 30; day++) {
+      for (int index = 0; index < 100; index++) {
+        files.add(new ArchiveFile(FileNames.createIncrementName(100 * day + index), 32 << 20, 0));
+      }
+      CheckPosition.Sample sample =
+          position.selectSample(
+              files, BackupChecker.SAMPLE_BYTES, Duration.ofDays(7), TimeUnit.DAYS.toMicros(day));
+      assertThat(sample.files()).hasSizeLessThan(files.size() / 2);
+      for (ArchiveFile file : files) {
+        lastReadDays.putIfAbsent(file, day - 1);
+      }
+      for (ArchiveFile file : sample.files()) {
+        lastReadDays.put(file, day);
+      }
+      assertThat(Collections.min(lastReadDays.values())).isGreaterThan(day - 7);
+      position = sample.end();
+    }
+  }
+
+  @Test
+  void runAfterAWeekFindsDamageBeyondItsSample() throws Exception {
+    fixture.storeText("base");
+    fixture.runBackup().assertSuccess();
+    damageFile(TestBackups.listFiles(backup).getFirst());
+
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository);
+        BackupChecker checker = new BackupChecker(writer)) {
+      assertThatThrownBy(() -> checker.checkDueFiles(0, Instant.now().plus(Duration.ofDays(7))))
+          .hasMessageContaining("fails its checksum");
+    }
   }
 
   @Test
@@ -251,6 +300,13 @@ class BackupLifecycleTest {
     assertThat(removed).hasSize(PagedList.PAGE_ITEM_COUNT);
     removed.addAll(rest.readItems(repository, Integer.class));
     assertThat(removed).isEqualTo(items);
+  }
+
+  private void damageFile(ArchiveFile file) throws IOException {
+    Path path = backup.resolve(file.name());
+    byte[] content = Files.readAllBytes(path);
+    content[0] ^= 1;
+    Files.write(path, content);
   }
 
   private void checkOneFile() throws Exception {
