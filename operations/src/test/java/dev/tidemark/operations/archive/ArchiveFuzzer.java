@@ -6,6 +6,7 @@ import dev.tidemark.operations.backup.StoredCommit;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.server.command.CommandException;
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,14 +28,24 @@ import java.util.stream.Stream;
 public final class ArchiveFuzzer {
   private static final String MANIFEST = "manifest.json";
   private static final String RECORDS = "records.cbor";
+  private static final String COMPRESSED_RECORDS = "records.cbor.zst";
+
+  /** The file of each kind of input. */
+  private static final List<String> FILE_NAMES =
+      List.of(MANIFEST, MANIFEST, RECORDS, RECORDS, RECORDS, COMPRESSED_RECORDS, COMPRESSED_RECORDS);
+
+  /** This kind's input is compressed first, so that its mutations reach the parser of commits. */
+  private static final int PLAIN_INCREMENT_KIND = 6;
+
   private static final Path DIRECTORY = createDirectory();
 
   private ArchiveFuzzer() {}
 
   /** Writes the seed corpus into the directory {@code arguments[0]}. */
   public static void main(String[] arguments) throws IOException {
-    for (byte[] seed : createSeeds()) {
-      Files.write(Path.of(arguments[0], "kind-" + seed[0]), seed);
+    List<byte[]> seeds = createSeeds();
+    for (int index = 0; index < seeds.size(); index++) {
+      Files.write(Path.of(arguments[0], "seed-" + index), seeds.get(index));
     }
   }
 
@@ -45,10 +56,11 @@ public final class ArchiveFuzzer {
   }
 
   static boolean isAccepted(byte[] input) throws IOException {
-    int kind = input[0] & 3;
+    int kind = Math.floorMod(input[0], FILE_NAMES.size());
+    byte[] content = Arrays.copyOfRange(input, 1, input.length);
     Files.write(
-        DIRECTORY.resolve(kind < 2 ? MANIFEST : RECORDS),
-        Arrays.copyOfRange(input, 1, input.length));
+        DIRECTORY.resolve(FILE_NAMES.get(kind)),
+        kind == PLAIN_INCREMENT_KIND ? Zstd.compress(content) : content);
     try (Archive archive = Archive.openForReading(DIRECTORY)) {
       switch (kind) {
         case 0 -> BackupSeeds.readManifest(DIRECTORY);
@@ -61,9 +73,11 @@ public final class ArchiveFuzzer {
                 archive.describe(RECORDS),
                 StoredCommit.Version3Commit.class,
                 commit -> commit.objects().forEach(ArchiveFuzzer::useObject));
-        default ->
+        case 3 ->
             archive.forEachRecord(
                 archive.describe(RECORDS), ArchivedObject.class, ArchiveFuzzer::useObject);
+        case 4 -> BackupSeeds.readPage(DIRECTORY, archive.describe(RECORDS));
+        default -> BackupSeeds.readIncrement(DIRECTORY, archive.describe(COMPRESSED_RECORDS));
       }
       return true;
     } catch (CommandException _) {
@@ -100,6 +114,17 @@ public final class ArchiveFuzzer {
       seeds.add(readSeed(2, RECORDS));
       archive.writeRecords(RECORDS, sink -> List.of(object, object).forEach(sink));
       seeds.add(readSeed(3, RECORDS));
+      archive.writeManifest(BackupSeeds.createManifest(position, file));
+      seeds.add(readSeed(0, MANIFEST));
+      archive.writeRecords(
+          RECORDS, sink -> sink.accept(BackupSeeds.createPageItem(position, file)));
+      seeds.add(readSeed(4, RECORDS));
+      archive.writeRecords(RECORDS, sink -> sink.accept(BackupSeeds.createCommit()));
+      seeds.add(readSeed(PLAIN_INCREMENT_KIND, RECORDS));
+      Files.write(
+          DIRECTORY.resolve(COMPRESSED_RECORDS),
+          Zstd.compress(Files.readAllBytes(DIRECTORY.resolve(RECORDS))));
+      seeds.add(readSeed(5, COMPRESSED_RECORDS));
     }
     return seeds;
   }
@@ -117,7 +142,7 @@ public final class ArchiveFuzzer {
     try {
       Path directory = Files.createTempDirectory("tidemark-fuzz-");
       Files.createFile(directory.resolve(MANIFEST));
-      Stream.of(directory, directory.resolve(MANIFEST), directory.resolve(RECORDS))
+      Stream.concat(Stream.of(directory), FILE_NAMES.stream().map(directory::resolve))
           .forEach(path -> path.toFile().deleteOnExit());
       return directory;
     } catch (IOException failure) {
