@@ -1,9 +1,11 @@
 package dev.tidemark.benchmark.promises;
 
 import dev.tidemark.client.Change;
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.Limits;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,11 +19,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Completes a record after all writers have stopped. */
 final class FinalReads {
+  private static final int LISTED_BATCH_SIZE = 1000;
+
   private static final int REPEATED_OUTCOME_COUNT = 200;
 
   private FinalReads() {}
@@ -108,6 +114,30 @@ final class FinalReads {
       record.append(
           new Event.Reads(
               begin, beginMicros, RecordFile.getTimeMicros(), client.getLastTid(), versions));
+    }
+  }
+
+  /** Passes one line for each object of the database to {@code output}, in OID order. */
+  static void listObjects(TidemarkClient client, Consumer<String> output) {
+    try (Transaction transaction = client.beginLatest()) {
+      client
+          .listOids(transaction.getSnapshotTid(), 0, Limits.MAX_OID)
+          .boxed()
+          .gather(Gatherers.windowFixed(LISTED_BATCH_SIZE))
+          .map(oids -> oids.stream().mapToLong(Long::longValue).toArray())
+          .flatMap(oids -> transaction.loadVersions(oids).stream())
+          .filter(ObjectVersion::exists)
+          .map(
+              version ->
+                  "%s %s %s %s %s %s"
+                      .formatted(
+                          version.oid(),
+                          version.startTid(),
+                          version.kind(),
+                          Arrays.hashCode(version.data()),
+                          Arrays.hashCode(version.referencedOids()),
+                          version.referencesComplete()))
+          .forEach(output);
     }
   }
 }

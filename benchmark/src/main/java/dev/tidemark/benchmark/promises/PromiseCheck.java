@@ -115,6 +115,13 @@ public final class PromiseCheck {
     }
   }
 
+  @Command(name = "list", description = "Print every object's OID, TID, kind and checksums.")
+  void listObjects() {
+    try (TidemarkClient client = createBuilder().connect()) {
+      FinalReads.listObjects(client, System.out::println);
+    }
+  }
+
   @Command(name = "check", description = "Check the record. Exits with 8 on a violation.")
   int checkRecord(
       @Option(
@@ -125,7 +132,7 @@ public final class PromiseCheck {
       @Option(
               names = "--full-disk",
               paramLabel = "START=END",
-              description = "Seconds since 1970 between which a voter's disk was full.")
+              description = "Seconds since 1970 between which a majority's disks were full.")
           @Nullable Map<Double, Double> fullDiskSeconds) {
     Faults faults = new Faults(convertPeriods(outageSeconds), convertPeriods(fullDiskSeconds));
     PromiseChecker checker =

@@ -77,7 +77,8 @@ final class PromiseChecker {
    * The faults that change what a client may receive.
    *
    * @param outages throughout each, no client of the record could reach a majority of the servers
-   * @param fullDisks each starts before a voter's disk was filled, and ends once it had space again
+   * @param fullDisks each starts before a majority's disks were filled, and ends once they had
+   *     space
    */
   record Faults(List<Period> outages, List<Period> fullDisks) {}
 

@@ -4,16 +4,14 @@ import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
-import dev.tidemark.protocol.Tids;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -90,7 +88,9 @@ final class BackupChecker implements AutoCloseable {
       long sizeBytes = sample.files().stream().mapToLong(ArchiveFile::sizeBytes).sum();
       Progress progress = new Progress("Verifying", sizeBytes);
       Parallel.map(
-              sample.files().stream(), READ_CONCURRENCY, file -> verifyFile(file, progress, damageByFile))
+              sample.files().stream(),
+              READ_CONCURRENCY,
+              file -> verifyFile(file, progress, damageByFile))
           .forEach(_ -> {});
       // Meanwhile the writer may have dropped and deleted a file.
       for (ArchiveFile file : damageByFile.isEmpty() ? List.<ArchiveFile>of() : listFiles()) {
@@ -152,8 +152,7 @@ final class BackupChecker implements AutoCloseable {
   }
 
   private void repeatChecks() {
-    Duration minInterval =
-        repository.getStorage().isRemote() ? MAX_INTERVAL : MIN_LOCAL_INTERVAL;
+    Duration minInterval = repository.getStorage().isRemote() ? MAX_INTERVAL : MIN_LOCAL_INTERVAL;
     try {
       for (Duration interval = MIN_LOCAL_INTERVAL; failure == null; ) {
         Thread.sleep(interval);

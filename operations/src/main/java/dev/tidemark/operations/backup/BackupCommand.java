@@ -82,7 +82,9 @@ public final class BackupCommand implements Callable<Integer> {
         ManifestWriter manifestWriter = new ManifestWriter(repository);
         BackupWriter writer =
             new BackupWriter(cluster, connection.getServers(), manifestWriter, schedule)) {
-      writer.prepareBackup(verify ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES, /* defersDueFiles= */ follow && !verify);
+      writer.prepareBackup(
+          verify ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES,
+          /* defersDueFiles= */ follow && !verify);
       printResult(cluster, repository, writer.updateBackup());
       if (follow) {
         writer.followCluster();

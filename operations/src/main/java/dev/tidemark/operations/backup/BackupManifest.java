@@ -95,7 +95,10 @@ public record BackupManifest(
     long lastTid = fields.path("position").path("tid").asLong(0);
     fields.put("updateTimeMicros", fields.path("updateTimeMicros").asLong(lastTid));
     // Each run of those versions compared all checksums.
-    fields.putObject("checkPosition").put("hash", 0).set("timeMicros", fields.get("updateTimeMicros"));
+    fields
+        .putObject("checkPosition")
+        .put("hash", 0)
+        .set("timeMicros", fields.get("updateTimeMicros"));
     fields.putObject("writer").put("id", "").put("writeCount", 0);
     putList(fields, "pendingFiles");
 

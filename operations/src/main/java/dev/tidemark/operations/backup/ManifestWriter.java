@@ -142,7 +142,9 @@ final class ManifestWriter implements AutoCloseable {
 
   private void writeManifest(BackupManifest updated, String writerId) throws IOException {
     BackupManifest leased =
-        updated.withWriter(new WriterLease(writerId, ++writeCount), Objects.requireNonNullElse(newCheckPosition, updated.checkPosition()));
+        updated.withWriter(
+            new WriterLease(writerId, ++writeCount),
+            Objects.requireNonNullElse(newCheckPosition, updated.checkPosition()));
     String newTag = repository.tryReplaceManifest(leased, tag);
     if (newTag == null) {
       // A write of this process may have succeeded without an answer.

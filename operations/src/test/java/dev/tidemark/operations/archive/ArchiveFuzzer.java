@@ -1,12 +1,12 @@
 package dev.tidemark.operations.archive;
 
+import com.github.luben.zstd.Zstd;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.operations.backup.BackupSeeds;
 import dev.tidemark.operations.backup.StoredCommit;
 import dev.tidemark.operations.transfer.ExportManifest;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.server.command.CommandException;
-import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,7 +32,8 @@ public final class ArchiveFuzzer {
 
   /** The file of each kind of input. */
   private static final List<String> FILE_NAMES =
-      List.of(MANIFEST, MANIFEST, RECORDS, RECORDS, RECORDS, COMPRESSED_RECORDS, COMPRESSED_RECORDS);
+      List.of(
+          MANIFEST, MANIFEST, RECORDS, RECORDS, RECORDS, COMPRESSED_RECORDS, COMPRESSED_RECORDS);
 
   /** This kind's input is compressed first, so that its mutations reach the parser of commits. */
   private static final int PLAIN_INCREMENT_KIND = 6;

@@ -25,13 +25,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -184,7 +181,10 @@ class BackupLifecycleTest {
     List<ArchiveFile> files =
         start
             .selectSample(
-                TestBackups.listFiles(backup), Long.MAX_VALUE, Duration.ofDays(1), start.timeMicros())
+                TestBackups.listFiles(backup),
+                Long.MAX_VALUE,
+                Duration.ofDays(1),
+                start.timeMicros())
             .files();
     assertThat(files).hasSameElementsAs(TestBackups.listFiles(backup));
     damageFile(files.getLast());

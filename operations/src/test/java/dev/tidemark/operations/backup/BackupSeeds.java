@@ -1,11 +1,11 @@
 package dev.tidemark.operations.backup;
 
 import dev.tidemark.operations.archive.ArchiveFile;
-import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.backup.Base.BaseFile;
 import dev.tidemark.operations.backup.Increment.DatedCommit;
 import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
+import dev.tidemark.protocol.HistoryPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
