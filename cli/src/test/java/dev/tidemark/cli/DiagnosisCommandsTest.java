@@ -179,6 +179,13 @@ class DiagnosisCommandsTest {
         .containsSubsequence("deleted", "- slug: \"b\"");
   }
 
+  @Test
+  void inspectNeedsNoReadableRoot() {
+    byte[] authorData = client.read(tx -> tx.load(author.oid()));
+    client.run(tx -> tx.store(TidemarkClient.ROOT_OID, authorData));
+    assertThat(runCommand(ExitCode.SUCCESS, "inspect", author.oid())).contains("name: \"Ada\"");
+  }
+
   private Article createArticle(String slug, String body) {
     return new Article(slug, body, ISSUE, author, List.of("sea", "moon"));
   }

@@ -23,7 +23,7 @@ public sealed class ConflictException extends TidemarkException permits StaleVer
   private final long snapshotTid;
   private final long[] oids;
   private final long[] currentTids;
-  private final transient List<MapKey> keys;
+  private final MapKey[] keys;
 
   public ConflictException(long snapshotTid, long[] oids, long[] currentTids) {
     this(snapshotTid, oids, currentTids, List.of(), (_, _) -> null);
@@ -35,7 +35,7 @@ public sealed class ConflictException extends TidemarkException permits StaleVer
     this.snapshotTid = snapshotTid;
     this.oids = oids.clone();
     this.currentTids = currentTids.clone();
-    this.keys = List.copyOf(keys);
+    this.keys = keys.toArray(MapKey[]::new);
   }
 
   ConflictException(String message, ConflictException conflict) {
@@ -67,12 +67,12 @@ public sealed class ConflictException extends TidemarkException permits StaleVer
    * commit wrote the whole map, or if the primary no longer remembers the keys of the other commit.
    */
   public Optional<byte[]> findKey(long rootOid) {
-    return Optional.ofNullable(MapKey.findKey(keys, rootOid)).map(byte[]::clone);
+    return Optional.ofNullable(MapKey.findKey(List.of(keys), rootOid)).map(byte[]::clone);
   }
 
   /** Returns this conflict with a message in which {@code namer} has named its objects and keys. */
   public ConflictException withNames(SubjectNamer namer) {
-    return new ConflictException(snapshotTid, oids, currentTids, keys, namer);
+    return new ConflictException(snapshotTid, oids, currentTids, List.of(keys), namer);
   }
 
   private static String formatMessage(

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.codec.Cbor;
 import java.util.HexFormat;
@@ -9,12 +10,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.cbor.CBORParser;
 
 /** Describes stored objects for people, without the application's classes. Thread-safe. */
 public final class ObjectInspector {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectInspector.class);
   private static final int PREVIEW_BYTES = 64;
 
   /**
@@ -28,12 +32,15 @@ public final class ObjectInspector {
 
   private final Map<Long, StoredCollection> collectionsByOid = new LinkedHashMap<>();
 
-  /** Reads the definitions of the collections. */
+  /** Reads the definitions of the collections. If those are unreadable, it names no collection. */
   public ObjectInspector(TidemarkClient client) {
     try (ObjectSnapshot snapshot = ObjectDatabase.open(client).beginLatest()) {
       for (CollectionVersion collection : CollectionLayout.readCollections(snapshot).values()) {
         collectionsByOid.put(collection.oid, collection.stored);
       }
+    } catch (RefusedException | SchemaException e) {
+      // Inspection is most needed in a damaged database.
+      LOG.warn("Cannot read the collections, so their names are omitted: {}", e.getMessage());
     }
   }
 

@@ -1,11 +1,12 @@
 package dev.tidemark.protocol;
 
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A key of the map {@code rootOid} that caused a conflict, cut to {@link #MAX_KEY_BYTES}. */
-public record MapKey(long rootOid, byte[] key) {
+public record MapKey(long rootOid, byte[] key) implements Serializable {
   public static final int MAX_KEY_BYTES = 512;
 
   /** A conflict names one key in each of at most this many maps. */
