@@ -102,6 +102,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [One bulk scan for verify, scrubbing and export](bulk-scan.md)
 - [Importing the nodes of maps](importing-nodes.md)
 - [The server process and its launcher](server-process.md)
+- [Finding out why a page is slow](diagnosis.md)
 - [Backup and export](backup.md)
 - [Backups of 1.5 TB, on another site](backup-storage.md)
 - [Backups that restore, and imports that are never half served](archive-integrity.md)
