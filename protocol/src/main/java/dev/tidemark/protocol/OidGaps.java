@@ -27,6 +27,13 @@ public record OidGaps(List<OidRange> ranges) {
     return nextOid;
   }
 
+  /** Returns how many OIDs of {@code [firstOid, endOidExclusive)} are outside the gaps. */
+  public long countIssuedOids(long firstOid, long endOidExclusive) {
+    return listIssuedRanges(firstOid, endOidExclusive).stream()
+        .mapToLong(OidRange::countOids)
+        .sum();
+  }
+
   /** Returns the non-empty parts of {@code [firstOid, endOidExclusive)} outside the gaps. */
   public List<OidRange> listIssuedRanges(long firstOid, long endOidExclusive) {
     List<OidRange> issuedRanges = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.Parallel;
 import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.ServerChannel;
+import dev.tidemark.protocol.OidGaps;
 import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.admin.RangeVerifier;
@@ -101,8 +102,9 @@ public final class VerifyCommand implements Callable<Integer> {
     VerifyState state = initialState;
     long nextOid = state.nextOid();
     saveState(state);
-    Progress progress = new Progress("Verifying", nextOid);
-    progress.skipWork(state.findings().endOid());
+    OidGaps gaps = cluster.getClient().getOidGaps();
+    Progress progress = new Progress("Verifying", gaps.countIssuedOids(0, nextOid));
+    progress.skipWork(gaps.countIssuedOids(0, state.findings().endOid()));
     RangeComparison comparison = new RangeComparison(cluster.getClient(), channelsById);
     RequestWindow window = new RequestWindow(connection.getTimeout().dividedBy(RANGE_TIME_DIVISOR));
     Iterator<Findings> ranges =
@@ -118,7 +120,8 @@ public final class VerifyCommand implements Callable<Integer> {
             .iterator();
     for (long savedNanos = System.nanoTime(); ranges.hasNext(); ) {
       Findings findings = ranges.next();
-      progress.advance(findings.endOid() - state.findings().endOid(), findings.sizeBytes());
+      progress.advance(
+          gaps.countIssuedOids(state.findings().endOid(), findings.endOid()), findings.sizeBytes());
       state = state.appendRange(findings);
       if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
         saveState(state);

@@ -91,7 +91,7 @@ final class Exporter {
       ExportManifest manifest =
           new ExportManifest(ExportManifest.FORMAT, location.position(), location.nextOid(), parts);
       archive.writeManifest(manifest);
-      Progress progress = new Progress("Exporting", manifest.nextOid());
+      Progress progress = new Progress("Exporting", countIssuedOids(0, manifest.nextOid()));
       ObjectDownload download = new ObjectDownload(cluster, location.position());
       Iterator<Part> written =
           Parallel.map(
@@ -233,9 +233,13 @@ final class Exporter {
               download.loadObjects(listChangedOids(plan), output);
             });
     // The rest of the range has no objects.
-    progress.advance(plan.endOid() - plan.firstOid() - sizes.getCount(), 0);
+    progress.advance(countIssuedOids(plan.firstOid(), plan.endOid()) - sizes.getCount(), 0);
     return new Part(
         tid, plan.endOid(), sizes.getCount(), file, Math.max(1, sizes.getMax()), nodeDigest.sum());
+  }
+
+  private long countIssuedOids(long firstOid, long endOid) {
+    return cluster.getClient().getOidGaps().countIssuedOids(firstOid, endOid);
   }
 
   private synchronized long[] listChangedOids(PartPlan plan) {
