@@ -52,6 +52,9 @@ Only the last was built.
 A deposed primary's uncommitted entries can make its log win against a survivor that has applied a committed entry at the same index, if none of them received the later term.
 That survivor stops, as a diverged member does. The simulation skips this case.
 
+The opposite case has no remedy. In a run of an independent model-written checker, the primary of five voters was cut off with one follower, and the other three fenced its last entries and reported them as
+not saved. Those three were then lost, and the recovery of the two kept the entries. Their disks equal those of a run in which a third voter had acknowledged them, so dropping them could lose saved commits.
+
 A cache above the fork is discarded whole. If its epoch is the one that contains the fork, clamping it to the fork would be enough, which would save the caches of the
 lost site's clients too. That was not built: those clients are usually lost with their site.
 
