@@ -6,6 +6,4 @@
 
 **Cause.** The agent deletes temporary files after 7 days, by their modification time, which a rename keeps.
 
-**Fix.** It uses the time of the last status change, which a rename sets.
-
-**Test.** `BlobCacheTest.deletesOnlyTemporaryFilesThatArrivedLongAgo`.
+**Fix.** At first it used the time of the last status change, which a rename sets. Since [bug 580](bug-580-uncommitted-blobs-in-the-cache.md) the agent's directories hold no file of a worker.

@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import stat
+import tempfile
 import time
 from contextlib import closing
 
@@ -18,6 +19,11 @@ from ZODB.tests.hexstorage import HexStorage
 from tidemark_zodb import TidemarkStorage
 
 CONTENT = random.Random(1).randbytes(3_000_000)
+
+
+@pytest.fixture(autouse=True)
+def private_temporary_directory(tmp_path_factory, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path_factory.mktemp("uncommitted")))
 
 
 def read_blob(blob):
@@ -58,6 +64,21 @@ def test_vote_that_is_lost_with_the_agent_uploads_again(deployment):
             root["blob"] = Blob(CONTENT)
             transaction.join(Resource("zzz", on_vote=deployment.restart_agent))
         assert read_blob(open_connection(database)[1]["blob"]) == CONTENT
+
+
+def test_deleted_cache_directory_loses_no_uncommitted_bytes(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root.update(blob=Blob(b"first"), other=Blob(b"other"))
+        with manager:
+            with root["blob"].open("a") as file:
+                file.write(b"+second")
+            shutil.rmtree(deployment.cache_directory)
+            assert read_blob(root["other"]) == b"other"
+            with root["blob"].open("a") as file:
+                file.write(b"+third")
+        assert read_blob(root["blob"]) == b"first+second+third"
 
 
 class TestSharedDatabase:
@@ -174,12 +195,27 @@ def test_group_may_use_the_socket_and_the_files(create_deployment):
         paths = (
             deployment.socket_path,
             root["blob"].committed(),
-            database.storage.temporaryDirectory(),
             deployment.socket_path + ".records",
             deployment.cache_directory,
         )
         modes = [stat.S_IMODE(os.stat(path).st_mode) for path in paths]
-        assert modes == [0o660, 0o440, 0o770, 0o440, 0o710]
+        assert modes == [0o660, 0o440, 0o440, 0o710]
+
+
+def test_group_may_traverse_each_directory_that_the_agent_creates(create_deployment):
+    deployment = create_deployment(socket_group=grp.getgrgid(os.getgid()).gr_name)
+    parent = deployment.cache_directory.with_name("parent")
+    deployment.cache_directory = parent / "cache"
+    deployment.restart_agent()
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["blob"] = Blob(b"x")
+        for _ in range(2):
+            assert read_blob(root["blob"]) == b"x"
+            paths = parent, deployment.cache_directory
+            assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o710, 0o710]
+            shutil.rmtree(parent)
 
 
 def test_agent_serves_without_a_usable_default_blob_directory(deployment):

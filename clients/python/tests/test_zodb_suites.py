@@ -3,6 +3,7 @@
 import doctest
 import itertools
 import os
+import tempfile
 import unittest
 
 import pytest
@@ -164,9 +165,14 @@ def list_factory_cases(create_storage):
 
 
 @pytest.mark.parametrize("case_id", list_factory_cases(None))
-def test_blobs_and_external_gc(case_id, create_deployment):
+def test_blobs_and_external_gc(case_id, create_deployment, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", tempfile.tempdir)
+
     def create_storage(name, blob_directory, pack_gc=True):
         deployment = create_deployment(blob_directory=os.path.abspath(blob_directory))
+        # The tests expect uncommitted blobs where a FileStorage keeps them.
+        tempfile.tempdir = os.path.abspath(os.path.join(blob_directory, "tmp"))
+        os.makedirs(tempfile.tempdir, exist_ok=True)
         return TidemarkStorage(deployment.socket_path, pack_gc=pack_gc)
 
     result = unittest.TestResult()

@@ -122,7 +122,6 @@ class AgentConnection(Transport):
         self.database_id = uuid.UUID(bytes=greeting[8:24])
         self.cluster_id = uuid.UUID(bytes=greeting[24:40])
         self.agent_id: int = _TID.unpack_from(greeting, 40)[0]
-        self.temporary_directory = os.fsdecode(greeting[48:])
         # The files that the agent has for this connection's next commit.
         self.upload_indexes: dict[str, int] = {}
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import tempfile
 import weakref
 from collections.abc import Callable, Generator, Iterable
 from pathlib import Path
@@ -339,7 +340,8 @@ class TidemarkStorage:
         return open(path, "rb") if blob is None else BlobFile(path, "r", blob)
 
     def temporaryDirectory(self) -> str:
-        return self._pool.call(lambda connection: connection.temporary_directory)
+        """Return the directory of uncommitted blobs, which no deletion of a cache may affect."""
+        return tempfile.gettempdir()
 
     @property
     def fshelper(self) -> SimpleNamespace:

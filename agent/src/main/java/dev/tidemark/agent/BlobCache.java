@@ -10,7 +10,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -27,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps blobs as read-only files, which workers open by path. A file gets its name only when it is
- * complete and synced. The least recently requested ones are deleted first. Thread-safe.
+ * complete and synced. The least recently requested ones are deleted first. Every file can be
+ * downloaded again, so the directory may be deleted at any time. Thread-safe.
  */
 public final class BlobCache {
   private static final Logger LOG = LoggerFactory.getLogger(BlobCache.class);
@@ -35,8 +35,8 @@ public final class BlobCache {
   /** A worker may open a path long after its request, so these stay even above the capacity. */
   private static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
-  /** An older temporary file belongs to a process that has died. */
-  private static final Duration MAX_TEMPORARY_AGE = Duration.ofDays(7);
+  /** An older partial file belongs to a process that has died. */
+  private static final Duration MAX_PARTIAL_FILE_AGE = Duration.ofDays(7);
 
   /** What a file counts at least, which bounds their number. */
   private static final long MIN_CHARGE_BYTES = 64 << 10;
@@ -95,19 +95,12 @@ public final class BlobCache {
 
   private void openDirectory() throws IOException {
     createDirectories();
-    for (Path temporaryDirectory : List.of(partialDirectory, getTemporaryDirectory())) {
-      deleteAbandonedFiles(temporaryDirectory);
-    }
+    deleteAbandonedFiles();
     for (Path file : listFiles(directory)) {
       if (file.toString().endsWith(SUFFIX)) {
         recordRequest(file, Files.size(file));
       }
     }
-  }
-
-  /** Returns where workers keep the files of uncommitted blobs. */
-  Path getTemporaryDirectory() {
-    return directory.resolve("tmp");
   }
 
   /**
@@ -161,7 +154,7 @@ public final class BlobCache {
 
   private void writeFile(Path file, InputStream input) throws IOException {
     if (!Files.isDirectory(partialDirectory)) {
-      createDirectories(); // The cache may be deleted at any time.
+      createDirectories();
     }
     Path partialFile = Files.createTempFile(partialDirectory, null, null);
     try {
@@ -194,23 +187,22 @@ public final class BlobCache {
     }
   }
 
-  private void createDirectories() throws IOException {
-    access.setPermissions(Files.createDirectories(directory), "rwx", "r-x");
-    access.setPermissions(Files.createDirectories(getTemporaryDirectory()), "rwx", "rwx");
+  private synchronized void createDirectories() throws IOException {
+    access.createTraversableDirectories(directory);
+    access.setPermissions(directory, "rwx", "r-x");
     access.setPermissions(Files.createDirectories(partialDirectory), "rwx", "---");
   }
 
-  private void deleteAbandonedFiles(Path temporaryDirectory) throws IOException {
-    Instant minChangeTime = clock.instant().minus(MAX_TEMPORARY_AGE);
-    for (Path file : listFiles(temporaryDirectory)) {
+  private void deleteAbandonedFiles() throws IOException {
+    Instant minWriteTime = clock.instant().minus(MAX_PARTIAL_FILE_AGE);
+    for (Path file : listFiles(partialDirectory)) {
       try {
-        // A file that a worker has moved here keeps its modification time.
-        FileTime changeTime = (FileTime) Files.getAttribute(file, "unix:ctime");
-        if (Files.isRegularFile(file) && changeTime.toInstant().isBefore(minChangeTime)) {
+        if (Files.isRegularFile(file)
+            && Files.getLastModifiedTime(file).toInstant().isBefore(minWriteTime)) {
           Files.delete(file);
         }
       } catch (NoSuchFileException _) {
-        // Its worker has deleted it meanwhile.
+        // Another agent has completed or deleted it meanwhile.
       }
     }
   }

@@ -33,6 +33,15 @@ public record WorkerAccess(@Nullable GroupPrincipal group) {
             ownerPermissions + (group == null ? "---" : groupPermissions) + "---"));
   }
 
+  /** Creates the missing ones among {@code directory} and its parents. */
+  void createTraversableDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createTraversableDirectories(parent);
+      setPermissions(Files.createDirectories(directory), "rwx", "--x");
+    }
+  }
+
   /** Lets the group reach the entries of {@code directory}, and grants it nothing else. */
   void permitTraversal(Path directory) throws IOException {
     PosixFileAttributeView view =

@@ -27,10 +27,6 @@ final class WorkerBlobs {
     this.cache = cache;
   }
 
-  Path getTemporaryDirectory() {
-    return cache.getTemporaryDirectory();
-  }
-
   /**
    * Uploads the next {@code sizeBytes} of {@code channel}, and returns the upload's index. It reads
    * all of them even if the upload fails.

@@ -116,11 +116,9 @@ final class WorkerSession implements AutoCloseable {
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
   void run() throws IOException, InterruptedException {
     ClusterIdentity identity = client.getClusterIdentity();
-    byte[] directory = encodePath(blobs.getTemporaryDirectory());
-    ByteBuffer greeting =
-        createReply(Status.OK, 6 * Long.BYTES + directory.length).putLong(GREETING);
+    ByteBuffer greeting = createReply(Status.OK, 6 * Long.BYTES).putLong(GREETING);
     putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId());
-    channel.send(greeting.putLong(snapshot.getAgentId()).put(directory));
+    channel.send(greeting.putLong(snapshot.getAgentId()));
     try {
       for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -60,10 +59,10 @@ class BlobCacheTest {
   }
 
   @Test
-  void deletesOnlyTemporaryFilesThatArrivedLongAgo() throws IOException {
+  void deletesOnlyPartialFilesThatWereWrittenLongAgo() throws IOException {
     now = Instant.now();
-    Path file = Files.createFile(openCache().getTemporaryDirectory().resolve("consumed"));
-    Files.setLastModifiedTime(file, FileTime.from(now.minus(Duration.ofDays(30))));
+    openCache();
+    Path file = Files.createFile(directory.resolve("partial/download"));
     openCache();
     assertThat(file).exists();
 

@@ -93,6 +93,8 @@ final class AgentCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     WorkerAccess access = new WorkerAccess(groupName == null ? null : findGroup(groupName));
     var _ = QueuedOutput.wrapStandardError();
+    // The client would create the cache directory's parents without access for the group.
+    BlobCache blobCache = openBlobCache(access);
     CompletableFuture<Boolean> clientClosed = new CompletableFuture<>();
     try (TidemarkClient client =
             Cluster.configureClient(connection)
@@ -100,7 +102,7 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheDirectory(cacheDirectory)
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
-        Agent agent = new Agent(client, socket, access, openBlobCache(access), sharedMemoryBytes)) {
+        Agent agent = new Agent(client, socket, access, blobCache, sharedMemoryBytes)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
