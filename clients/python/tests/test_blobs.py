@@ -17,6 +17,7 @@ from ZODB.POSException import ConflictError, UndoError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 
 from tidemark_zodb import TidemarkStorage
+from tidemark_zodb.shared_records import GRANT_SECONDS
 
 CONTENT = random.Random(1).randbytes(3_000_000)
 
@@ -79,6 +80,25 @@ def test_deleted_cache_directory_loses_no_uncommitted_bytes(deployment):
             with root["blob"].open("a") as file:
                 file.write(b"+third")
         assert read_blob(root["blob"]) == b"first+second+third"
+
+
+def test_transaction_start_loads_no_blob(deployment):
+    with open_database(deployment, timeout=0) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["blob"] = Blob(b"first")
+        reader_manager, reader_root = open_connection(database)
+        assert read_blob(reader_root["blob"]) == b"first"
+        reader_root["blob"]._p_deactivate()
+        # ZODB turns a stored blob into a ghost. An error here would repeat the saved commit.
+        with manager as transaction:
+            write_blob(root["blob"], b"second")
+            transaction.join(Resource("zzz", on_finish=deployment.kill_agent))
+        time.sleep(GRANT_SECONDS)
+        reader_manager.begin()
+        assert reader_root._p_changed is None
+        deployment.start_agent()
+        assert read_blob(reader_root["blob"]) == b"second"
 
 
 class TestSharedDatabase:

@@ -29,7 +29,8 @@ class ActiveBlobs:
     def deactivate_blobs(self, connection: Connection) -> None:
         for oid in list(self.oids):
             blob = connection._cache.get(oid)
-            if blob is not None:
+            # ``Blob._p_deactivate`` would load a ghost, at the snapshot that has ended.
+            if blob is not None and blob._p_changed is not None:
                 blob._p_deactivate()  # It stays active while it has an open file.
             if blob is None or blob._p_changed is None:
                 self.oids.discard(oid)
