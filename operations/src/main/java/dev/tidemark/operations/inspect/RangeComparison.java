@@ -9,6 +9,7 @@ import dev.tidemark.operations.ServerChannel;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.admin.RangeVerifier;
 import dev.tidemark.server.admin.RangeVerifier.DanglingReference;
 import dev.tidemark.server.admin.RangeVerifier.Entry;
@@ -50,7 +51,19 @@ final class RangeComparison {
     return nextOid <= ImportMarker.OID && snapshot.loadVersion(ImportMarker.OID).exists();
   }
 
+  /** The range that ends at {@code nextOid} also gets the problems of the reserved OIDs. */
   Findings compareRange(long firstOid, long endOid, long nextOid) {
+    Findings findings = compareOids(firstOid, endOid, nextOid);
+    if (endOid < nextOid) {
+      return findings;
+    }
+    Findings reserved =
+        compareOids(Math.max(nextOid, Limits.END_CLIENT_OID), Limits.MAX_OID + 1, nextOid);
+    return findings.appendRange(
+        new Findings(findings.endOid(), 0, 0, reserved.problemCount(), reserved.problems()));
+  }
+
+  private Findings compareOids(long firstOid, long endOid, long nextOid) {
     Findings findings = Findings.createEmpty(firstOid);
     for (int attempt = 1; findings.endOid() < endOid; ) {
       try (ReadTransaction snapshot = beginRecentSnapshot(/* isExpired= */ attempt > 1)) {

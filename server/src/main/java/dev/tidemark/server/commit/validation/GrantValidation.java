@@ -13,6 +13,7 @@ import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.access.AccessPolicy.GrantedCollection;
 import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -56,7 +57,16 @@ final class GrantValidation {
     if (!isNeeded(footprint.vote(), context.accessPolicies())) {
       return null;
     }
-    Grant grant = context.accessPolicies().loadPolicy().resolveGrant(footprint.vote().writer());
+    Grant grant;
+    try {
+      grant = context.accessPolicies().loadPolicy().resolveGrant(footprint.vote().writer());
+    } catch (DamagedRecordException damage) {
+      context.damagedRecordCount().increment();
+      return new Refused(
+          ErrorCode.DAMAGED_RECORD,
+          "The access policy cannot be read. If no server has an intact copy, run 'tidemark access reset'. "
+              + damage.getMessage());
+    }
     return grant.unrestricted()
         ? null
         : new GrantValidation(footprint, grant, versions, context.state().get().getLastTid())
