@@ -10,6 +10,7 @@ import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.client.UndoSummary;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
+import dev.tidemark.objects.Subscription;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.inspect.CommitFilterOptions;
 import dev.tidemark.protocol.BlobManifest;
@@ -43,11 +44,12 @@ import picocli.CommandLine.Option;
     description = "Undo commits, by label, writer, time or TID, with one new commit.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class UndoCommand implements Callable<Integer> {
-  /** These commits change no value that a root reaches. */
+  /** These commits change no value of an application. */
   private static final Set<String> HOUSEKEEPING_LABELS =
       Set.of(
           BlobManifest.LABEL,
           StoreAccessPolicy.LABEL,
+          Subscription.LABEL,
           GarbageOptions.LABEL,
           GarbageOptions.REFERENCES_LABEL,
           MapLabels.HANDOVER);

@@ -1,13 +1,19 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.ObjectDatabase;
+import dev.tidemark.objects.ObjectSnapshot;
+import dev.tidemark.objects.Ref;
+import dev.tidemark.objects.Subscription;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +24,8 @@ import org.junit.jupiter.api.Test;
 /** {@code changes}, {@code undo} and {@code history trim} against a server in this process. */
 class HistoryCommandsTest {
   private record Outcome(int exitCode, String output) {}
+
+  record Note(String text) {}
 
   private final EmbeddedServer server = EmbeddedServer.start(Map.of("history.pin_grace", "1s"));
   private final TidemarkClient client = server.createClientBuilder().name("importer").connect();
@@ -69,6 +77,24 @@ class HistoryCommandsTest {
   }
 
   @Test
+  void undoOfAPeriodOmitsTheCommitsOfSubscriptions() {
+    ObjectDatabase database = ObjectDatabase.open(client, Note.class);
+    Ref<Note> note = database.run(tx -> tx.create(new Note("good")));
+    Instant startTime = findLastCommitTime();
+    database.run(tx -> tx.set(note, new Note("bad")));
+    runSubscription(database);
+    Instant endTime = findLastCommitTime();
+    runSubscription(database);
+
+    Outcome outcome = run("undo", "--since", startTime, "--until", endTime);
+
+    assertThat(outcome.output()).contains("Undid 1 commits");
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      assertThat(snapshot.get(note).text()).isEqualTo("good");
+    }
+  }
+
+  @Test
   void trimEndsTheUndoOfEarlierCommits() {
     storeValue("", oid, 1);
     long tid = storeValue("", oid, 2);
@@ -79,6 +105,16 @@ class HistoryCommandsTest {
 
     assertThat(run("undo", "--tid", tid).output()).contains("history no longer has");
     assertThat(readValue(oid)).isEqualTo(2);
+  }
+
+  private static void runSubscription(ObjectDatabase database) {
+    try (Subscription subscription = database.subscribe("search", Note.class, _ -> {})) {
+      await().atMost(Duration.ofMinutes(1)).until(subscription::isDelivering);
+    }
+  }
+
+  private Instant findLastCommitTime() {
+    return client.findCommit(client.getLastTid()).orElseThrow().time();
   }
 
   private long storeValue(String label, long storedOid, int value) {

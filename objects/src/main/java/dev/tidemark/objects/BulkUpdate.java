@@ -108,7 +108,8 @@ final class BulkUpdate<T> {
   }
 
   private Ref<Job> openJob() {
-    PersistentSortedMap<String, Ref<Job>> jobs = TaskDirectory.openDirectory(database).jobs();
+    PersistentSortedMap<String, Ref<Job>> jobs =
+        TaskDirectory.openDirectory(database, /* label= */ "").jobs();
     String key = createKey(collection.definitions.oid(), jobName);
     return database.run(
         transaction -> {

@@ -88,6 +88,7 @@ record StoredSubscription(
 
   /** Returns false if there is no record {@code name}. */
   static boolean deleteRecord(ObjectTransaction transaction, String name) {
+    transaction.setLabel(Subscription.LABEL);
     Optional<Ref<StoredSubscription>> stored =
         TaskDirectory.findDirectory(transaction)
             .flatMap(tasks -> tasks.subscriptions().remove(transaction, name));
@@ -131,9 +132,11 @@ record StoredSubscription(
         "A subscription",
         "call changesSince and store the position in a member of your collection",
         () -> {
-          var subscriptions = TaskDirectory.openDirectory(database).subscriptions();
+          var subscriptions =
+              TaskDirectory.openDirectory(database, Subscription.LABEL).subscriptions();
           return database.run(
               transaction -> {
+                transaction.setLabel(Subscription.LABEL);
                 Ref<StoredSubscription> reference =
                     subscriptions.get(transaction, name).orElse(null);
                 if (reference == null) {

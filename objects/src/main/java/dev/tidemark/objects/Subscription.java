@@ -30,11 +30,12 @@ import org.slf4j.LoggerFactory;
  * rewinds the position, so that the new owner delivers those objects again.
  */
 public final class Subscription implements AutoCloseable {
+  /** The label of every commit that creates, changes or deletes a subscription's stored state. */
+  public static final String LABEL = "tidemark subscription";
+
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
   static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
-
-  private static final String LABEL = "tidemark subscription";
 
   /** A standby waits this long before it looks for commits, and again before it takes over. */
   private static final int TAKEOVER_STEP_TICKS = 5;

@@ -24,18 +24,20 @@ record TaskDirectory(
   }
 
   /** Creates it if it is absent, in a commit that the undo of a job does not include. */
-  static TaskDirectory openDirectory(ObjectDatabase database) {
+  static TaskDirectory openDirectory(ObjectDatabase database, String label) {
     database.getClient().beginLatest().close();
     return database.run(
         transaction ->
             transaction.get(
-                transaction.getOrCreateRoot(
-                    ROOT_NAME,
-                    TaskDirectory.class,
-                    () ->
-                        new TaskDirectory(
-                            PersistentSortedMap.createIndex(transaction, String.class),
-                            PersistentSortedMap.createIndex(transaction, String.class)))));
+                transaction
+                    .setLabel(label)
+                    .getOrCreateRoot(
+                        ROOT_NAME,
+                        TaskDirectory.class,
+                        () ->
+                            new TaskDirectory(
+                                PersistentSortedMap.createIndex(transaction, String.class),
+                                PersistentSortedMap.createIndex(transaction, String.class)))));
   }
 
   static String checkName(String parameterName, String name) {
