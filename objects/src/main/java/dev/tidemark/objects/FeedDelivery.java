@@ -23,6 +23,7 @@ final class FeedDelivery<T> {
   private final Subscription.Handler<T> handler;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private volatile FeedPosition position;
+  private volatile @Nullable FeedPosition firstHandledSnapshot;
   private volatile boolean hasProgressed;
   private volatile @Nullable Throwable failure;
 
@@ -43,6 +44,20 @@ final class FeedDelivery<T> {
   /** Returns the position up to which the handler has returned for every change. */
   Position getPosition() {
     return Position.fromFeed(position);
+  }
+
+  /**
+   * Returns {@code moved}, or an earlier position if the handler may have stored values that
+   * commits up to {@code moved} have replaced. It may have overwritten those of a reset's scan.
+   */
+  Position limitPosition(Position moved) {
+    FeedPosition first = firstHandledSnapshot;
+    if (first == null) {
+      return moved;
+    }
+    FeedPosition reached = position;
+    FeedPosition limit = reached.tid() > first.tid() ? reached : first;
+    return limit.tid() < moved.tid() ? Position.fromFeed(limit) : moved;
   }
 
   /** Returns whether it has come past its start. */
@@ -85,6 +100,11 @@ final class FeedDelivery<T> {
           return;
         }
         if (!items.isEmpty()) {
+          if (firstHandledSnapshot == null) {
+            ObjectSnapshot snapshot = feed.getSnapshot();
+            firstHandledSnapshot =
+                FeedPosition.locateTid(snapshot.unwrap(), snapshot.getSnapshotTid());
+          }
           handler.handleChanges(items);
         }
         if (feed.getResumeTid() != position.tid()) {

@@ -269,7 +269,7 @@ public final class Subscription implements AutoCloseable {
                 return savedPosition;
               }
               boolean wasMoved = stored.generation() != current.start.generation();
-              Position position = wasMoved ? stored.position() : reached;
+              Position position = wasMoved ? current.limitPosition(stored.position()) : reached;
               writeRecord(transaction, stored.withOwner(hasEnded ? null : id, position));
               return position;
             });

@@ -138,6 +138,33 @@ class SubscriptionTest {
   }
 
   @Test
+  void aStaleDeliveryAfterTheScanOfAResetIsCorrected() {
+    CountDownLatch entered = new CountDownLatch(1);
+    CountDownLatch resumed = new CountDownLatch(1);
+    try (Subscription _ =
+        subscribe(
+            database,
+            changes -> {
+              entered.countDown();
+              resumed.await();
+              recordTexts(changes);
+            })) {
+      Ref<Note> note = createNote("old");
+      waitUntil(() -> entered.getCount() == 0);
+      database.run(tx -> tx.set(note, new Note("new")));
+      database.resetSubscription(name, database.planScan().toFeedPosition());
+      // The owner has requested the end of its delivery before its second renewal.
+      long renewalCount = readRecord().renewalCount();
+      createNote("other");
+      waitUntil(() -> readRecord().renewalCount() > renewalCount + 1);
+      resumed.countDown();
+      createNote("last");
+      waitUntil(() -> texts.contains("last"));
+    }
+    assertThat(texts).containsSubsequence("old", "new");
+  }
+
+  @Test
   void aSlowHandlerKeepsRenewingItsOwnership() {
     CountDownLatch resumed = new CountDownLatch(1);
     try (Subscription owner = subscribe(database, _ -> resumed.await())) {
