@@ -10,7 +10,7 @@ At 1x the log grows by about 16 MB a second, so the 8 GiB that were retained las
 | A fixed 384 GiB while a member lags | Fills small disks |
 | Keep until a reserve of free space remains | The store's growth and the history would then meet a full disk first |
 | At most the size of the store | A copy is faster beyond that, but it leaves out history and needs space. Not built |
-| **Chosen:** at most 384 GiB, and no more than stays free | The log gives way as anything else grows, and needs no second threshold |
+| **Chosen:** at most 384 GiB, and no more than stays free | The log gives way as anything else grows, but it must [leave the minimum free space](bugs/bug-543-log-for-dead-voter-refuses-commits.md) |
 
 Followers know the index that every voter has acknowledged, so they apply the same rule without a new message. They do not know that of read replicas.
 

@@ -51,6 +51,11 @@ public interface LogListener {
     return true;
   }
 
+  /** Returns the free disk space that the entries for a lagging member must leave untouched. */
+  default long getProtectedFreeBytes() {
+    return 0;
+  }
+
   /** Reports an error, such as a failed fsync, after which the server must stop. */
   void onFailure(Throwable cause);
 }

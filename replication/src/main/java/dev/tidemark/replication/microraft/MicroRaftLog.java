@@ -143,7 +143,8 @@ public final class MicroRaftLog implements ReplicatedLog {
       Applier applier = new Applier(log, listener, checkpoint, thread, environment.applyExecutor());
       RaftDriver driver = new RaftDriver(settings, thread, log, applier, listener, environment);
       driver.getNetwork().listen();
-      Retention retention = new Retention(log, settings.retainedBytes());
+      Retention retention =
+          new Retention(log, settings.retainedBytes(), listener.getProtectedFreeBytes());
       Parts started =
           new Parts(thread, log, applier, retention, driver, environment.callbackExecutor());
       parts = started;

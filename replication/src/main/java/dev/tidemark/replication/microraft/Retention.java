@@ -8,9 +8,9 @@ import java.util.Map;
 
 /**
  * Decides which entries below the checkpoint are purged. Every server keeps a small reserve. While
- * a member lags, it keeps up to {@code retainedBytes}, but no more than stays free on its disk. So
- * the log yields to the store, and a member that never returns fills no disk. Entries under a hold
- * are kept regardless. Thread-safe.
+ * a member lags, it keeps up to {@code retainedBytes}, but no more than stays free on its disk
+ * above {@code protectedFreeBytes}. So the log yields to the store, and a member that never returns
+ * fills no disk. Entries under a hold are kept regardless. Thread-safe.
  */
 final class Retention {
   private static final int RESERVE_DIVISOR = 8;
@@ -18,11 +18,13 @@ final class Retention {
 
   private final DurableLog log;
   private final long retainedBytes;
+  private final long protectedFreeBytes;
   private final Map<Object, Long> holds = new HashMap<>();
 
-  Retention(DurableLog log, long retainedBytes) {
+  Retention(DurableLog log, long retainedBytes, long protectedFreeBytes) {
     this.log = log;
     this.retainedBytes = retainedBytes;
+    this.protectedFreeBytes = protectedFreeBytes;
   }
 
   synchronized Runnable holdFrom(long index) {
@@ -53,7 +55,8 @@ final class Retention {
     long unneededIndex = Math.min(replicatedIndex, log.getUnanimousIndex());
     log.purgeThrough(Math.min(maxIndex, unneededIndex), reserveBytes);
     if (unneededIndex < maxIndex) {
-      log.purgeThrough(maxIndex, Math.min(retainedBytes, usableBytes / 2 + log.getSizeBytes() / 2));
+      long allowedBytes = usableBytes / 2 + log.getSizeBytes() / 2 - protectedFreeBytes / 2;
+      log.purgeThrough(maxIndex, Math.clamp(allowedBytes, reserveBytes, retainedBytes));
     }
   }
 }

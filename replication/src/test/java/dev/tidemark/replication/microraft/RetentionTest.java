@@ -58,7 +58,7 @@ class RetentionTest {
                 () -> new HostTime(0, 0)),
             new DurableLog.Listener() {});
     log.recover(LogPosition.START);
-    retention = new Retention(log, RETAINED_BYTES);
+    retention = new Retention(log, RETAINED_BYTES, 0);
     appendEntries(40);
   }
 
@@ -81,7 +81,7 @@ class RetentionTest {
 
   @Test
   void keepsNoMoreThanStaysFreeAndYieldsToOtherFiles() throws IOException {
-    retention = new Retention(log, LogSettings.DEFAULT_RETAINED_BYTES);
+    retention = new Retention(log, LogSettings.DEFAULT_RETAINED_BYTES, 0);
     disk.setCapacityBytes(100 * SEGMENT_BYTES);
     assertThat(purgeAndCount(0)).isEqualTo(40);
     for (int count = 0; count < 100; count++) {
@@ -97,6 +97,21 @@ class RetentionTest {
       log.maintainSpareFiles();
     }
     assertThat(log.getUsableBytes()).isGreaterThan(14L * SEGMENT_BYTES);
+  }
+
+  /** Bug 543. */
+  @Test
+  void laggingMemberLeavesTheProtectedSpaceFree() throws IOException {
+    long protectedFreeBytes = 120L * SEGMENT_BYTES;
+    retention = new Retention(log, LogSettings.DEFAULT_RETAINED_BYTES, protectedFreeBytes);
+    disk.setCapacityBytes(200 * SEGMENT_BYTES);
+    for (int count = 0; count < 150; count++) {
+      appendEntries(1);
+      purgeAndCount(0);
+      log.maintainSpareFiles();
+    }
+
+    assertThat(log.getUsableBytes()).isGreaterThan(protectedFreeBytes);
   }
 
   @Test

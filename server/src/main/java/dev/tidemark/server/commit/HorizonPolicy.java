@@ -61,7 +61,7 @@ final class HorizonPolicy {
     long pinnedTid = getPinnedTid(nowNanos);
     Duration retention = settings.historyRetention();
     if (historyBytes / MAX_HISTORY_BYTES_PER_FREE_BYTE > disk.freeBytes()
-        || disk.freeBytes() < 4 * settings.minFreeBytes()) {
+        || disk.freeBytes() < settings.getLowSpaceBytes()) {
       Duration previous =
           shortenedRetention == null ? timeline.getAge(horizonTid) : shortenedRetention;
       // While a pin holds the horizon, more shortening would take effect at once when it ends.

@@ -79,4 +79,9 @@ public record ServerSettings(
         heapBytes,
         site);
   }
+
+  /** Returns the free disk space below which history is shortened. */
+  public long getLowSpaceBytes() {
+    return 4 * minFreeBytes;
+  }
 }

@@ -168,6 +168,12 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     return host.getAvailableBytes() > 0;
   }
 
+  /** With less, history would be shortened, and then commits refused. */
+  @Override
+  public long getProtectedFreeBytes() {
+    return node.config().createServerSettings().getLowSpaceBytes();
+  }
+
   @Override
   public void onFailure(Throwable cause) {
     node.failureHandler().accept(cause);
