@@ -9,4 +9,6 @@ all commits would be refused until the voter returned.
 
 **Fix.** The log keeps half of what exceeds 4 times that minimum, which is where history starts to shorten. The margin also covers the entries since the checkpoint and the spare files.
 
+The log then took 321 MB with the dead voter too. That one run still refused 5 of 300 commits, when the store itself had grown to between 650 and 740 MB.
+
 **Test.** `RetentionTest.laggingMemberLeavesTheProtectedSpaceFree`.
