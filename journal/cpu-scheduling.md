@@ -52,7 +52,7 @@ With callers that park, 5 or 6 client loops instead of 32 cut the context switch
 | Change | Rule |
 |---|---|
 | **Callers spin or block a carrier only while few wait** | `CpuBudget` counts every caller that waits for a read, parked ones too. Above three eighths of the cores, all park. Parking lengthens the waits, so the switch does not oscillate. A limit on the spinners alone keeps their waste: 8 of them had 8.4 / 50 at 12x |
-| **A client loop for every four cores** | An [earlier comparison](caller-reads.md#the-fleet) had 4 loops collapse on `vandel`, and 8 hold |
+| **A client loop for every two cores** | An [earlier comparison](caller-reads.md#the-fleet) had 4 loops collapse on `vandel`, and 8 hold. The result below has 8, and says why there are now 16 |
 | **Short time slices for the commit path, and `SCHED_BATCH` for background threads** | `ThreadPriorities`. Neither needs a privilege. An [earlier try](server-request-path.md#polling-on-both-sides) of short slices showed no gain |
 | **A tick installs about 4 MiB of merges, or one larger merge** | Before, up to three of 6 MiB. Bulk writes keep that limit, since they are bound by merges |
 
@@ -78,6 +78,8 @@ The longest installation of merges in a step still took 9 to 16 ms, most of it C
 the collectors took 1.9 to 2.6 cores instead of 0.7, and the server 9 to 11 GB instead of 4.6.
 
 **`vandel` may pay for the fewer loops.** At 5x its clients' CPU time fell from 616 to 536 µs, but the render p99 of its quietest periods rose from 2.3 to 3.1 ms to 5.3 to 7. The hosts differed, and each of the 8 loops was 56% busy.
+On a third host, 32 loops with unlimited spinning again had 3.1 ms. [Steal time spoiled](figures-0.4.md#later-runs) the direct comparisons of 8 and 16 loops. With 16, `publishing` held 12x for 30 s, with 4.4 / 18 and every answer checked.
+So there are 16, which should halve each loop's utilization. **Whether that restores the tail of `vandel` is not measured.** If it does not, the limit on waiting callers is the other suspect.
 
 ## What is left
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The event loops that all clients in this JVM share. They run while any is open. Thread-safe. */
 public final class SharedTransport {
   /** A busier loop handles more replies for each wake-up (journal/cpu-scheduling.md). */
-  private static final int CPUS_PER_LOOP = 4;
+  private static final int CPUS_PER_LOOP = 2;
 
   private static final int MIN_LOOP_COUNT = 4;
   private static final int MAX_LOOP_COUNT = 32;
