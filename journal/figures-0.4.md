@@ -63,6 +63,38 @@ Latencies are p99 in ms: render, edit. Cores are clients + servers. Steps lasted
 | 58ffd4f3 | `publishing` standalone, 300 s | 8x: 3.8, 16; 10.9 + 8.9; steal 0.94 |
 | | `vandel`, 2 million | 1x: 2.7, 7.0. 3x: 2.5, 9.8. 4x: 3.9, 17 |
 
+## Later runs
+
+Each group of rows shared a host. `vandel` has three servers and 2 million objects. Runs of `vandel` with longer steps than 15 s were not checked. [Variants of scheduling](cpu-scheduling.md) have their own entry.
+
+| Commit | Run | Steps |
+|---|---|---|
+| e5d5767e | `publishing` standalone, profiled, 18 s | 8x: 1.6, 10. 10x: 8.0, 22; 13.2 + 9.5 |
+| | `vandel`, profiled, 15 s | 1x: 2.5, 6.8. 5x: 6.7, 22 |
+| | `vandel`, 15 s | 1x: 2.4, 6.4. 4x: 2.8, 13. 5x: 4.8, 18 |
+| | The same on db585327 | 1x: 2.8, 30. 4x: 4.1, 10 |
+| | The same with [more overtakes](reservations.md#re-indexes-that-overlap) | 1x: 2.2, 5.7. 4x: 2.7, 12. 5x: 19, 45 |
+| eb0224a9 | `vandel`, 180 s | 5x: 10, 48; steal 0.3, and 1.6 to 2.7 for 20 s |
+| fffc5d73 | `vandel`, 135 s; then with [deltas from 384 bytes](patches.md#smaller-objects) | 5x: 6.8, 65; then 34, 79; steal 0.4 and 0.3 |
+| | `vandel` cold, clients' caches on the disk, 20 s | 1x: 5.6, 8.8; 4.9, 7.9. 2x: 7.3, 16. The caches wrote at most 3 KB a transaction |
+| 933850eb | Jobs alone | Import 240 MB/s; backup of 9.2 GB 447; restore 865; increment 111; replay 384 |
+| c78fb8d9 | `verify` of 13 GB, alone; beside 1x | 763 MB/s; 18 MiB/s, until our timeout ended the run. The disk wrote 270 to 370 MB/s, probably most of it for 400 caches of 76 MiB |
+| | `publishing`, three servers, 5 s, with switches for scheduling | 8x: 8.3, 1,043; 15, 3,547; with callers that park 4.4, 15 |
+| After 14def662 | `vandel`, 105 s, 8 client loops; before it, deltas from 1,024 bytes | 5x: 15, 115, with steal 0.4; 1,275, 1,573, with steal 4.0 |
+| | `vandel` at 5x, 31 s: 8 loops; 32 loops and unlimited spinning; 16 loops | 405, 444, with steal 5.6; 7.2, 64, with steal 0.1; 15 to 88 a period, with steal up to 5.5 |
+| | Jobs alone, 15 GB | Backup 491 MB/s; copy 383; catch-up 15.8 times the rate of 1x |
+| After 53829340 | `vandel` at 5x, 26 s: 8 loops; 16 loops | 97, 105, with steal 2.4; 35, 445, with steal 0.6 and a slow disk |
+| | Jobs beside 1x, 1 million | Copy 133 MB/s; backup 117; `verify` 32 |
+| | `publishing` standalone, 30 s, 16 loops | 12x: 4.4, 18; 13.8 + 9.8 |
+
+**The disk sets the score of `vandel` once the CPUs do not.** In the run of 180 s, periods of 5 s with a mean disk write of 0.1 to 0.2 ms mostly had an edit p99 of 10 to 15 ms. About every 35 s the mean rose to 0.4 to 2 ms, and
+the p99 to 20 to 120. At 5x the logs write 233 MB/s, new versions 163, compaction 39 and rising, the clients' caches 32, and checkpoints 22.
+We had expected the re-indexes' reservations to be the limit, as with 500,000 objects; with 2 million they queue only when something else is slow.
+
+Of the clients' 12.9 cores at 5x, yields took 1.8, socket calls 2.4, `epoll` 0.7, the carriers' pool 1.2, and the cache's index and sketch about 1.9. No Java method had more than 0.43.
+
+**`verify` ran at about the throttle's lowest rate beside the load**, also with the caches in memory and no steal time. The cause was not found.
+
 ## Before sorted runs and pushes
 
 ### 5fd83e5e against 0.3

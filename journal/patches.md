@@ -119,6 +119,22 @@ so the times are only indications. "Evicted" dropped the store's files from the 
 So deltas save 31% where the disk sets the score, and **only 6 to 10% with uniform writes on data larger than memory**. The second
 row's runs fell behind their rate by a third. A load of a delta costs a second read and an expansion, and its reply is not compressed.
 
+### Smaller objects
+
+At 5x the disk's slow periods spoil the edits' p99, so the threshold was tried again. The search for copies in `ByteDelta` was 40% of the store's apply time, because it probed at every
+byte of a literal. Its stride now grows to 7, which can miss a moved run of a few hundred bytes. `UpdateBenchmark DIRECTORY 5 0.6 true true`, profiled, one run each on a busy host:
+
+| Threshold, bytes | Bytes per update | Apply, µs | With the stride: bytes; µs |
+|---|---|---|---|
+| **2,048** | 1,967 | 5.5 | 1,963; 4.0 |
+| 1,024 | 1,410 | 8.8 | 1,383; 7.0 |
+| 768 | 1,264 | 10.2 | 1,240; 6.7 |
+| 384 | 1,192 | 10.9 | |
+
+On 32 cores at 5x for 135 s, without the stride, a threshold of 384 cut the three stores' writes from 202 to 93 MB/s, and **the disk had no slow period**. But each apply thread took 0.62 cores instead of 0.30,
+the clients 725 µs instead of 616, and the render and edit p99 were 34 and 79 ms against 6.8 and 65. A run with 1,024 and the stride lost 4 cores to steal time, and still had slow periods.
+So the threshold stays. A lower one needs the deltas to be encoded off the apply thread, while the entry is being replicated. [Deltas in the log](short-paths.md#deltas-in-the-log-not-built) would not replace that.
+
 ## Checks
 
 `MapEvaluatorTest` compares every version with the plain algorithm on whole nodes, for caches from none to unbounded, in a replay

@@ -161,3 +161,44 @@ between threads. The target of 100 needs one round trip less through a standby. 
 With `--round-trip 40ms`, where only round trips count, 12 clients take 2.9 for each update, and 3 clients 3.5. With so
 few the queue runs empty, and the next writer needs a round trip to ask for a free lock. A vote that turns into a
 reservation when it conflicts would save that, and was not built.
+
+## Re-indexes that overlap
+
+On 32 cores, `vandel` with 500,000 objects collapsed at 5x, with a re-index p99 of 3 to 6 s. Reservations that share one
+object are serial, and by calculation the most popular index node is in about 45% of the re-indexes (30% with 2 million objects).
+
+A standalone server and 20 clients on four cores of a busy host (30,000 objects, 0.3x, one run) gave these medians for the
+last 35 reserved attempts, some from the warm-up, with 346 locks: 0.15 ms to begin and start the prefetch, 4.7 ms for the body, and 13.6 ms to commit.
+So the commit is three quarters of the hold, and fewer reloads could save at most a quarter. With a hold of 18 ms, that one
+node limits 2 million objects to 1 / (0.3 × 18 ms) = 185 re-indexes a second, or 15x. All the other overlaps lower that.
+
+`experiments/reindex-model` runs the real queues in virtual time, with unlimited CPU and no shedding. A mean re-index holds
+its reservation for about 19 ms there: the body's parameter is 10 ms, and the log's 5. p99 in ms, over three seeds of 20 s:
+
+| Objects, load | Policy | Edit | Publish | Re-index |
+|---|---|---|---|---|
+| 500,000, 5x | Admit the oldest after 4 overtakes | 21-23 | 91-126 | 287-400 |
+| | After 32 | 20-21 | 86-97 | 275-391 |
+| | After 4, and up to 64 locks go first | 22-24 | 71-77 | 346-456 |
+| | **After an eighth of its lock count, 4 to 32** | 20-21 | 86-97 | 276-391 |
+| 500,000, 6x | After 4 | 30-31 | 524-828 | 762-1,204 |
+| | After 32 | 26 | 150-237 | 481-650 |
+| | Never, which can starve | 26 | 142-229 | 518-635 |
+| | After 4, and up to 64 locks go first | 31 | 217-388 | 1,137-1,835 |
+| | **An eighth** | 26 | 145-209 | 504-653 |
+| | After 4, with a body of 5 ms | 15-17 | 59-68 | 161-226 |
+| | After 4, with a log time of 2.5 ms | 18-19 | 92-135 | 248-457 |
+| 2 million, 5x | After 4; an eighth | 6.4; 6.4 | 44-46; 44-46 | 131-142; 131-140 |
+| 2 million, 10x | After 4 | 16-17 | 1,125-1,987 | 1,851-2,895 |
+| | **An eighth** | 14-15 | 325-400 | 667-1,398 |
+| 2 million, 12x | After 4 | 18-20 | 5,146-5,941 | 6,062-6,651 |
+| | **An eighth** | 18-19 | 3,055-3,280 | 3,986-4,585 |
+
+With a backlog, the oldest waiter has nearly always been overtaken four times. It then enters the lock table, and blocks
+300 objects while it waits, so the throughput falls when it is needed most. A [patch](../experiments/reindex-model/README.md) lets the limit grow with the lock count, which
+leaves reservations of fewer than 40 locks as they were. The cost is that a large reservation may wait for 32 small ones instead of 4.
+
+**It is not in the product.** On 32 cores with 2 million objects, one run each, the re-index p99 at 4x was 65 ms with it and 59 without, and at 5x 327 and 93. CPU time and the disk
+fail before the reservations do. The gain is measured only in the model, and only near saturation. It does not bring 10x within the re-index limit: with this hold,
+2 million objects saturate near 10x under either policy. The hold matters more than the order, since 5 ms less gains more than any policy.
+The next step is a profile of the commit of 300 objects. Skipping the first vote, and letting small votes pass a waiting reservation, were not tried.

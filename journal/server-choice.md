@@ -39,6 +39,13 @@ At 3x it was 793 ms. Reading the rule showed a cause that grows with the load: t
 unanswered ping. A client that keeps submitting commits to a paused server thus kept extending its own timeout. Now only the bytes before that ping count. The probe starts regardless of them, and a
 welcome with a later epoch ends the wait, since no upload explains why the client's own server has not announced an election.
 
+With that rule, `bench failover --scale 3 --objects 500000 --trials 2 --warm-up 15s` on 32 cores (c78fb8d9) still missed 600 ms, and no transaction failed:
+
+| The primary is | Longest commit gap, ms | Render p99; p99.9, ms | Edit p99, ms |
+|---|---|---|---|
+| Paused | 517, 545 | 357, 295; 647, 637 | 603, 665 |
+| Killed | 296, 205 | 39, 44; 318, 227 | 377, 166 |
+
 Serving misses from a standby before the election ends would halve the figure, but needs loads on a second connection, outside the ordering that I3 relies on. It was not built.
 
 ## After a full outage

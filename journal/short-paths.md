@@ -122,4 +122,7 @@ record is again ambiguous. Pacing bounds its cost instead.
 
 A prototype cut the log from 17 to 7.6 MB/s per 1x, and saved no CPU time. The disk here limits [distinct blocks](disk-stalls.md), of which the log's
 reused files have 8%, and the store [already writes deltas](patches.md#plain-objects). Every apply thread would spend 6 µs more on each object, and a cold standby
-would read a base that it otherwise never needs. They would pay on slow links, and on disks that limit bytes.
+would read a base that it otherwise never needs. They would pay on slow links (30 MB/s carry 1.7x of whole writes, and 4x of deltas), and on disks that limit bytes.
+
+If they are built, the primary should make each delta from the whole vote, so that it is right by construction, and only for a recently written base. Apply should resolve it on the prefetch stage.
+A damaged base must not stop apply, so the store would need a record for a version whose bytes are lost. A standalone server has no peer to repair from, and should log whole versions.
