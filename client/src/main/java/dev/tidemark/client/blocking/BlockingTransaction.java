@@ -158,7 +158,9 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
 
   @Override
   public void setConflictNamer(ConflictException.SubjectNamer namer) {
-    conflictNamer = namer;
+    try (var _ = enterCall()) {
+      conflictNamer = namer;
+    }
   }
 
   @Override
@@ -450,11 +452,13 @@ public final class BlockingTransaction extends BlockingReadTransaction implement
   }
 
   private long awaitPhase(Supplier<CompletableFuture<Long>> phase) {
-    CompletableFuture<Long> reply = phase.get();
-    // A commit with nothing to validate completes at once.
-    boolean isSent = !reply.isDone() || snapshot.hasSubmittedVote();
-    long startNanos = isSent ? snapshot.getNanos() : 0;
+    boolean isSent = false;
+    long startNanos = 0;
     try {
+      CompletableFuture<Long> reply = phase.get();
+      // A commit with nothing to validate completes at once.
+      isSent = !reply.isDone() || snapshot.hasSubmittedVote();
+      startNanos = isSent ? snapshot.getNanos() : 0;
       return Futures.awaitUninterruptibly(reply);
     } catch (ConflictException conflict) {
       throw namedVersions.classifyConflict(
