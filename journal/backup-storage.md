@@ -92,6 +92,6 @@ The encrypted manifest is wrapped in a checksummed one, because an AEAD alone ca
 ## Later runs
 
 Listing finds missing and truncated files at a thousand a request. Checksums are compared for at least 256 MiB a run, from a cursor in the manifest that also [advances with the time](bugs/bug-520-unchecked-base.md), so a small backup is still read whole. This weakens what exit code 0 proves for a large one;
-`--verify` gives the earlier guarantee. The continuous scrub of `--follow` would download 2.7 TB a day from a store that scrubs itself, so there it runs hourly.
+That weakened the earlier guarantee, so it [now applies only to `--follow`](bugs/bug-520-unchecked-base.md). The continuous scrub of `--follow` would download 2.7 TB a day from a store that scrubs itself, so there it runs hourly.
 
 The age of the last backup is reported to each server and kept in a file. A replicated command would add a log entry every few seconds and a field to the checkpoint, for a value of which an alert needs only the minimum.

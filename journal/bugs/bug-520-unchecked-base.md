@@ -18,3 +18,5 @@ The period is 7 days, as for the servers' scrubber, and 30 on S3, which charges 
 `--follow` reads only 256 MiB first, because after a long outage the due files would delay the commits for hours.
 
 **Test.** `BackupLifecycleTest.dailyRunsReadEveryFileWithinAWeekWhileTheBackupGrows` and `runAfterAWeekFindsDamageBeyondItsSample`.
+
+**Later.** Even a weekly check let a run exit with 0 on a backup that cannot be restored, which release 0.3 promised not to do. A run without `--follow` reads every file again. Only `--follow` samples.

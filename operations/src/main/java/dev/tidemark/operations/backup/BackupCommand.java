@@ -63,7 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "First compare the checksums of all files of the backup, not of a sample.")
+      description = "With --follow, first compare all checksums, as every other run does.")
   private boolean verify;
 
   @Override
@@ -83,7 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
         BackupWriter writer =
             new BackupWriter(cluster, connection.getServers(), manifestWriter, schedule)) {
       writer.prepareBackup(
-          verify ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES,
+          verify || !follow ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES,
           /* defersDueFiles= */ follow && !verify);
       printResult(cluster, repository, writer.updateBackup());
       if (follow) {
