@@ -63,6 +63,26 @@ final class RunMapTest {
   }
 
   @Test
+  void shapeCountsTheRunsOfEveryNode() {
+    addMembers(0, 3000);
+    RunMapShape shape =
+        RunMapShape.measureMap(
+            ROOT_OID, oid -> Objects.requireNonNull(map.objects.load(oid, map.lastTid).envelope()));
+
+    assertThat(shape.maxPathRunCount())
+        .isEqualTo(
+            IntStream.range(0, WORD_COUNT)
+                .map(word -> countPathRuns(createTerm(word)))
+                .max()
+                .orElseThrow());
+    assertThat(shape.runCount()).isGreaterThan(shape.maxPathRunCount());
+    // The newest operations are still in tables.
+    assertThat(shape.operationCount())
+        .isBetween(2900L * MEMBER_WORD_COUNT, 3000L * MEMBER_WORD_COUNT);
+    assertThat(shape.removalCount()).isZero();
+  }
+
+  @Test
   void searchOpensOnlyTheRunsThatItReaches() {
     map = new RunMapFixture(512, 1 << 24, Runnable::run);
     addMembers(0, 3000);
