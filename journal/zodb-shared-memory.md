@@ -48,7 +48,11 @@ Eviction is first in, first out, since workers cannot write. A popular record co
 | A short deadline that a timer renews | An idle agent wakes hundreds of times a second |
 | **Each reply grants 5 ms, counted by the worker from its request** | One request in 5 ms for each busy connection, about 1% |
 
-The agent does nothing to end a grant, so a kill, a pause and a lost lease are one case. The worker's clock counts a suspend. The lease ends 9% early for a slew of 8.3%, which leaves 23 ms for the grant.
+At first the grant was the only rule, so that a kill, a pause and a lost lease were one case. **That weakened P5:** a worker read for up to 5 ms after the agent's death or disconnection,
+while another was already refused. Two words now end a grant at once. The client's scheduler changes one when it revokes the lease. The other is a robust mutex, which Linux marks
+before it closes a dead process's sockets; we had been wrong that it needs native code, since Java calls the C library and Python only compares a word. A `poll` of the socket for each load would have added a system call.
+
+The grant remains for a pause and for a lease that expires. The worker's clock counts a suspend. The lease ends 9% early for a slew of 8.3%, which leaves 23 ms for the grant.
 A later agent continues an open snapshot, so its replies must grant nothing for the old table: the greeting now has the agent's ID.
 
 ## Starting a transaction

@@ -17,7 +17,6 @@ from ZODB.POSException import ConflictError, UndoError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 
 from tidemark_zodb import TidemarkStorage
-from tidemark_zodb.shared_records import GRANT_SECONDS
 
 CONTENT = random.Random(1).randbytes(3_000_000)
 
@@ -94,7 +93,6 @@ def test_transaction_start_loads_no_blob(deployment):
         with manager as transaction:
             write_blob(root["blob"], b"second")
             transaction.join(Resource("zzz", on_finish=deployment.kill_agent))
-        time.sleep(GRANT_SECONDS)
         reader_manager.begin()
         assert reader_root._p_changed is None
         deployment.start_agent()

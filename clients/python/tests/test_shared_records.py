@@ -126,15 +126,48 @@ def test_entry_that_is_overwritten_during_its_read_is_refused(
         assert shared_records._unpack_entry_header is unpack_header
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_reads_end_with_the_agent(deployment, monkeypatch, signal_number):
+def test_reads_end_at_once_when_the_agent_dies(deployment, long_grants):
+    with open_database(deployment, timeout=0) as database:
+        write_page(database, 1)
+        manager, root = open_connection(database)
+        assert reload_page(root) == 1
+        deployment.kill_agent()
+        with pytest.raises(UnavailableError):
+            reload_page(root)
+        manager.begin()
+        assert root._p_changed is None
+
+
+def test_reads_end_at_once_when_the_agent_is_disconnected(deployment, long_grants, opcodes):
+    with open_database(deployment, timeout=0) as database:
+        write_page(database, 1)
+        manager, root = open_connection(database)
+        _, other_root = open_connection(database)
+        assert [reload_page(root), reload_page(other_root)] == [1, 1]
+        deployment.kill_server(0)
+        deadline = time.monotonic() + 60
+        with pytest.raises(UnavailableError):
+            while time.monotonic() < deadline:
+                reload_page(other_root)
+        with pytest.raises(UnavailableError):
+            reload_page(root)
+        deployment.start_servers()
+        with open_database(deployment) as waiting_database:
+            assert reload_page(open_connection(waiting_database)[1]) == 1
+        manager.begin()
+        assert reload_page(root) == 1
+        opcodes.clear()
+        assert (reload_page(root), opcodes) == (1, [])
+
+
+def test_reads_end_with_the_grant_when_the_agent_is_paused(deployment, monkeypatch):
     monkeypatch.setattr(transport, "_REPLY_TIMEOUT_SECONDS", 2)
     with open_database(deployment, timeout=0) as database:
         write_page(database, 1)
         _, root = open_connection(database)
         assert reload_page(root) == 1
-        os.kill(deployment.get_agent_pid(), signal_number)
-        os.waitid(os.P_PID, deployment.get_agent_pid(), os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+        os.kill(deployment.get_agent_pid(), signal.SIGSTOP)
+        os.waitid(os.P_PID, deployment.get_agent_pid(), os.WSTOPPED | os.WNOWAIT)
         time.sleep(shared_records.GRANT_SECONDS)
         with pytest.raises(UnavailableError):
             reload_page(root)

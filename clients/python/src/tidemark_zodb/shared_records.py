@@ -9,8 +9,8 @@ from time import clock_gettime
 
 from tidemark_zodb.tid_floor import get_tid_floor
 
-# How long after its request a reply vouches for the agent's life and lease. The agent's lease
-# ends early by more than this.
+# How long after its request a reply shows that the agent's lease has not expired. The agent treats
+# its lease as expired early, by more than this.
 GRANT_SECONDS = 0.005
 
 # It counts a suspend of the machine.
@@ -19,9 +19,12 @@ CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 _FORMAT = 0x544D_5254_0000_0001
 _HEADER = struct.Struct("=4q")
 _MIN_POSITION_INDEX = 4
+_LEASE_INDEX = 5
+_LOCKED_MUTEX_INDEX = 6
 _WATERMARK_INDEX = 8
 _GENERATION_INDEX = 9
-_HEADER_WORDS = 16
+_MUTEX_INDEX = 16
+_HEADER_WORDS = 24
 _PROBE_OFFSETS = tuple(probe * 40_507 for probe in range(4))
 _ENTRY_HEADER = struct.Struct("=8s8sqqq")
 _ENTRY_HEADER_BYTES = _ENTRY_HEADER.size
@@ -36,14 +39,16 @@ _mappings: "weakref.WeakValueDictionary[int, mmap.mmap]" = weakref.WeakValueDict
 class SharedRecords:
     """One snapshot's view of the table. One thread uses it at a time.
 
-    It answers only under a grant, which a reply of the agent that writes the table gives. So a
-    dead, paused or unverified agent ends the reads without any action of its own.
+    It answers only under a grant, which a reply of the agent that writes the table gives. The grant
+    ends at once when the agent dies or is disconnected, and otherwise after ``GRANT_SECONDS``.
     """
 
     __slots__ = (
         "_agent_id",
         "_deadline",
         "_generation",
+        "_lease_word",
+        "_locked_mutex_word",
         "_log_bytes",
         "_log_offset",
         "_mapping",
@@ -60,7 +65,7 @@ class SharedRecords:
         self._tid_floor = get_tid_floor(socket_path)
         self._deadline = 0.0
         self._agent_id: int | None = None
-        self._snapshot_tid = self._generation = 0
+        self._snapshot_tid = self._generation = self._lease_word = self._locked_mutex_word = 0
         self._slot_count = self._log_offset = self._log_bytes = 0
         self._mapping: mmap.mmap | bytes = b""
         self._words = self._slots = memoryview(b"")
@@ -79,7 +84,9 @@ class SharedRecords:
         if agent_id != self._agent_id:
             self._open_table(agent_id)
         if self._mapping:
-            self._deadline = request_time + GRANT_SECONDS
+            self._lease_word = self._words[_LEASE_INDEX]
+            if self._lease_word % 2:
+                self._deadline = request_time + GRANT_SECONDS
 
     def _open_table(self, agent_id: int) -> None:
         self.close()
@@ -90,6 +97,7 @@ class SharedRecords:
             self._log_offset = 8 * (_HEADER_WORDS + self._slot_count)
             self._words = memoryview(mapping)[: self._log_offset].cast("q")
             self._slots = self._words[_HEADER_WORDS:]
+            self._locked_mutex_word = self._words[_LOCKED_MUTEX_INDEX]
             self._mapping = mapping
         self._agent_id = agent_id
 
@@ -99,10 +107,17 @@ class SharedRecords:
         self._mapping = b""
         self._words = self._slots = memoryview(b"")
 
+    def _has_grant(self) -> bool:
+        return (
+            clock_gettime(CLOCK) < self._deadline
+            and self._words[_LEASE_INDEX] == self._lease_word
+            and self._words[_MUTEX_INDEX] == self._locked_mutex_word
+        )
+
     def is_snapshot_current(self) -> bool:
         """Return whether ``BEGIN`` would return the snapshot again."""
         return (
-            clock_gettime(CLOCK) < self._deadline
+            self._has_grant()
             and self._words[_WATERMARK_INDEX] == self._snapshot_tid
             and self._words[_GENERATION_INDEX] == self._generation
             and self._tid_floor.get_tid() <= self._snapshot_tid
@@ -110,7 +125,7 @@ class SharedRecords:
 
     def find_record(self, oid: bytes) -> tuple[bytes, bytes] | None:
         """Return the snapshot's record and serial, or None if the agent has to be asked."""
-        if clock_gettime(CLOCK) >= self._deadline:
+        if not self._has_grant():
             return None
         try:
             (number,) = _unpack_oid(oid)

@@ -7,10 +7,11 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 
 /**
  * Current records in a file that workers read without a lock. docs/agent.md has the layout. The
- * caller serializes all methods except {@link #hasWatermark}.
+ * caller serializes all methods except those that say otherwise.
  *
  * <p>Entries are immutable, and are appended to a circular log. Everything that changes is one
  * aligned word: a slot of the index has an entry's position, which never repeats, and the header
@@ -30,9 +31,12 @@ final class RecordTable implements AutoCloseable {
   private static final long SLOT_COUNT_INDEX = 2;
   private static final long LOG_BYTES_INDEX = 3;
   private static final long MIN_POSITION_INDEX = 4;
+  private static final long LEASE_INDEX = 5;
+  private static final long LOCKED_MUTEX_INDEX = 6;
   private static final long WATERMARK_INDEX = 8;
   private static final long GENERATION_INDEX = 9;
-  private static final long HEADER_WORDS = 16;
+  private static final long MUTEX_INDEX = 16;
+  private static final long HEADER_WORDS = MUTEX_INDEX + RobustLock.SIZE_BYTES / Long.BYTES;
 
   private static final int ENTRY_HEADER_BYTES = 5 * Long.BYTES;
   private static final int FILE_BYTES_PER_SLOT = 256;
@@ -52,6 +56,7 @@ final class RecordTable implements AutoCloseable {
 
   private final SharedFile file;
   private final MemorySegment words;
+  private final RobustLock agentLock;
   private final long logOffset;
   private final long logBytes;
   private final long segmentBytes;
@@ -77,6 +82,13 @@ final class RecordTable implements AutoCloseable {
     segmentBytes = logBytes / SEGMENT_COUNT;
     file = new SharedFile(path, logOffset, sizeBytes, access);
     words = file.getMapping();
+    try {
+      agentLock = new RobustLock(words.asSlice(MUTEX_INDEX * Long.BYTES, RobustLock.SIZE_BYTES));
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    setWord(LOCKED_MUTEX_INDEX, getWord(MUTEX_INDEX));
     setWord(AGENT_ID_INDEX, agentId);
     setWord(SLOT_COUNT_INDEX, slotCount);
     setWord(LOG_BYTES_INDEX, logBytes);
@@ -176,6 +188,25 @@ final class RecordTable implements AutoCloseable {
     setWord(WATERMARK_INDEX, tid);
   }
 
+  /** Ends every worker's grant. Any thread may call it, after the client has lost its lease. */
+  void revokeLease() {
+    long word;
+    do {
+      word = getWord(LEASE_INDEX);
+    } while (!WORD.compareAndSet(words, 0L, LEASE_INDEX, word, (word | 1) + 1));
+  }
+
+  /**
+   * Makes the lease's word odd, which allows new grants, if {@code hasLease}. Any thread may call
+   * it: a concurrent revocation changes the word, and so prevails.
+   */
+  void publishLease(BooleanSupplier hasLease) {
+    long word = getWord(LEASE_INDEX);
+    if (word % 2 == 0 && hasLease.getAsBoolean()) {
+      var _ = (boolean) WORD.compareAndSet(words, 0L, LEASE_INDEX, word, word + 1);
+    }
+  }
+
   private long getWord(long index) {
     return (long) WORD.getVolatile(words, 0L, index);
   }
@@ -187,8 +218,10 @@ final class RecordTable implements AutoCloseable {
   /** Makes every read of the table fail, and deletes its file. */
   @Override
   public void close() throws IOException {
+    revokeLease();
     reset(-1, 0);
     setWatermark(-1, -1);
+    agentLock.close();
     file.close();
   }
 }

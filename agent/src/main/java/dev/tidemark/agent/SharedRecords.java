@@ -2,6 +2,7 @@ package dev.tidemark.agent;
 
 import dev.tidemark.client.Change;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.blocking.BlockingClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ final class SharedRecords implements AutoCloseable {
       }
       if (sizeBytes >= RecordTable.MIN_SIZE_BYTES) {
         table = new RecordTable(path, sizeBytes, agentId, access);
+        ((BlockingClient) client).setRevocationListener(table::revokeLease);
       }
     } catch (IOException e) {
       LOG.warn("Cannot create {}, so every load uses the socket: {}", path, e.toString());
@@ -70,6 +72,14 @@ final class SharedRecords implements AutoCloseable {
         LOG.warn("Cannot write {}, so more loads use the socket: {}", path, e.toString());
       }
       hasWriteFailed = true;
+    }
+  }
+
+  /** Lets the next reply grant reads, if the client has a lease. */
+  void publishLease() {
+    RecordTable current = table;
+    if (current != null) {
+      current.publishLease(() -> client.getStatistics().serving());
     }
   }
 

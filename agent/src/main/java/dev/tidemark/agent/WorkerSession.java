@@ -129,6 +129,7 @@ final class WorkerSession implements AutoCloseable {
         isCommitting = vote.isHeld();
         if (reply != null) {
           sharedRecords.publishWatermark();
+          sharedRecords.publishLease();
           channel.send(reply);
         }
       }

@@ -71,6 +71,20 @@ class RecordTableTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void revocationPrevailsOverAConcurrentPublication() throws IOException {
+    try (RecordTable table = createTable()) {
+      table.publishLease(
+          () -> {
+            table.revokeLease();
+            return true;
+          });
+      assertThat(readFile().getLong(5 * Long.BYTES)).isEven();
+      table.publishLease(() -> true);
+      assertThat(readFile().getLong(5 * Long.BYTES)).isOdd();
+    }
+  }
+
   private RecordTable createTable() throws IOException {
     return new RecordTable(
         directory.resolve("records"), RecordTable.MIN_SIZE_BYTES, 7, new WorkerAccess(null));
@@ -89,9 +103,9 @@ class RecordTableTest {
 
   private List<Long> listValidOids() throws IOException {
     ByteBuffer file = readFile();
-    int logOffset = (16 + (int) file.getLong(2 * Long.BYTES)) * Long.BYTES;
+    int logOffset = (24 + (int) file.getLong(2 * Long.BYTES)) * Long.BYTES;
     List<Long> oids = new ArrayList<>();
-    for (int offset = 16 * Long.BYTES; offset < logOffset; offset += Long.BYTES) {
+    for (int offset = 24 * Long.BYTES; offset < logOffset; offset += Long.BYTES) {
       long position = file.getLong(offset);
       if (position >= file.getLong(4 * Long.BYTES)) {
         oids.add(file.duplicate().getLong(logOffset + (int) position));

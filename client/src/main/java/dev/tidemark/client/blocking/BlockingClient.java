@@ -266,6 +266,11 @@ public final class BlockingClient implements TidemarkClient {
     return core.getStatistics(Instant.now());
   }
 
+  /** Runs {@code listener}, which must neither block nor allocate, at each disconnection. */
+  public void setRevocationListener(Runnable listener) {
+    core.setRevocationListener(listener);
+  }
+
   @Override
   public void addWaitListener(WaitListener listener) {
     monitor.addListener(Objects.requireNonNull(listener));

@@ -244,6 +244,10 @@ public final class ClientCore {
   }
 
   /** Returns the statistics; {@code now} only converts monotonic time for display. */
+  public void setRevocationListener(Runnable listener) {
+    session.lease.setRevocationListener(listener);
+  }
+
   public ClientStatistics getStatistics(Instant now) {
     Counters counters = session.counters;
     LinkManager.Verification last = session.getVerification();

@@ -21,6 +21,7 @@ public final class Lease {
   private final long durationNanos;
   private volatile long wallOffsetNanos;
   private volatile @Nullable Grant grant;
+  private volatile Runnable revocationListener = () -> {};
 
   Lease(Scheduler scheduler, Duration duration) {
     this.scheduler = scheduler;
@@ -68,9 +69,15 @@ public final class Lease {
     grant = current == null ? null : new Grant(generation, current.pingNanos());
   }
 
+  /** The listener runs on the session's scheduler, and must neither block nor allocate. */
+  public void setRevocationListener(Runnable listener) {
+    revocationListener = listener;
+  }
+
   /** Allocates nothing. */
   void revoke() {
     grant = null;
+    revocationListener.run();
   }
 
   /**
