@@ -4,7 +4,7 @@ import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.ScannedEntries.AllEntries;
 import dev.tidemark.objects.ScannedEntries.OneEntry;
 import dev.tidemark.objects.StoredCollection.StoredIndex;

@@ -1,7 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.Priority;
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.objects.codec.Cbor;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
@@ -89,16 +90,28 @@ final class Codecs {
     if (rawType == Optional.class) {
       return new ContainerCodecs.OptionalCodec(createCodec(arguments[0], conversion));
     }
-    if (rawType == PersistentSortedMap.class) {
-      return new TreeHandleCodec(arguments[0], arguments[1]);
-    }
-    if (rawType == PersistentSortedSet.class) {
-      return new TreeHandleCodec(arguments[0], null);
+    HandleCodec handleCodec = rawType.getAnnotation(HandleCodec.class);
+    if (handleCodec != null) {
+      return createHandleCodec(handleCodec.value(), arguments);
     }
     if (rawType.isRecord()) {
       return RecordCodec.getInstance(type);
     }
     throw createUnsupportedTypeException(type);
+  }
+
+  private static ValueCodec createHandleCodec(Class<? extends ValueCodec> type, Type[] arguments) {
+    try {
+      Constructor<? extends ValueCodec> constructor = type.getDeclaredConstructor(Type[].class);
+      constructor.setAccessible(true);
+      return constructor.newInstance((Object) arguments);
+    } catch (ReflectiveOperationException e) {
+      switch (e.getCause()) {
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new LinkageError("Cannot construct " + type.getName(), e);
+      }
+    }
   }
 
   private static SchemaException createUnsupportedTypeException(Type type) {

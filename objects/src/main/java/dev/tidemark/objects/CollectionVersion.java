@@ -136,7 +136,7 @@ final class CollectionVersion {
   /** Reads all of {@code counts} and of its source, and returns what each wrong counter lacks. */
   Iterator<KeyCount> computeCountCorrections(ObjectSnapshot snapshot, StoredIndex counts) {
     StoredIndex index = stored.findIndex(counts.name());
-    MapHandle source = index == null ? stored.getMemberMap().getHandle() : index.getHandle();
+    MapHandle source = index == null ? new MemberMap(stored).getHandle() : index.getHandle();
     return CountMap.computeCorrections(
         snapshot.openMap(source),
         index == null ? null : index.getDefinition().findCountedKeyTypes(),
@@ -150,7 +150,7 @@ final class CollectionVersion {
           "The collection %s was written by release 0.2 or 0.3, or copied at the byte level, and its rebuild has not listed all members. Call rebuildIndexes"
               .formatted(stored.name()));
     }
-    return stored.getMemberMap();
+    return new MemberMap(stored);
   }
 
   /** Returns the number of members, from their count if that is complete. */

@@ -55,7 +55,7 @@ record CountBuild(ObjectDatabase database, long collectionOid, StoredIndex count
       return false;
     }
     IndexBatches.storeProgress(transaction, getDescriptor(), expectedSequence + 1);
-    counts.addAmounts(transaction, batch);
+    CountWriter.addAmounts(transaction, counts, batch);
     if (isLast) {
       new IndexLifecycle(transaction, collectionOid).finishCounts(counts);
     }

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Decoded(
     Object value,
-    List<UnknownFields> unknownFields,
+    List<RetainedFields> unknownFields,
     boolean immutable,
     int valueCount,
     int sizeBytes,
     List<Integer> formerTypeHashes,
     @Nullable Membership membership,
     boolean isUntyped) {
-  Decoded(Object value, List<UnknownFields> unknownFields, boolean immutable, int valueCount) {
+  Decoded(Object value, List<RetainedFields> unknownFields, boolean immutable, int valueCount) {
     this(value, unknownFields, immutable, valueCount, 0, List.of(), null, false);
   }
 

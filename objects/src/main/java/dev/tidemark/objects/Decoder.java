@@ -17,7 +17,7 @@ import tools.jackson.dataformat.cbor.CBORParser;
 final class Decoder {
   final CBORParser parser;
   private final ValueSource source;
-  private final List<UnknownFields> unknownFields = new ArrayList<>();
+  private final List<RetainedFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
   private boolean assumesDeclaredTypes;
   private boolean isUntyped;
@@ -137,14 +137,14 @@ final class Decoder {
     try (CBORGenerator generator = Cbor.createGenerator(output)) {
       Cbor.copyValue(parser, generator, _ -> {});
     }
-    return new Bytes(output.toByteArray());
+    return ByteArrays.wrapArray(output.toByteArray());
   }
 
   /** Applies {@code reader} to {@code cbor} as if that stood at the current position. */
   @Nullable Object readDeferred(Bytes cbor, Function<Decoder, @Nullable Object> reader) {
     Decoded decoded =
         decode(
-            cbor.array,
+            ByteArrays.getArray(cbor),
             source,
             nested -> {
               nested.assumesDeclaredTypes = assumesDeclaredTypes;
@@ -158,7 +158,7 @@ final class Decoder {
   }
 
   void attachUnknownFields(Object instance, Map<String, Bytes> values) {
-    unknownFields.add(UnknownFields.attachFields(instance, values, source));
+    unknownFields.add(RetainedFields.attachFields(instance, values, source));
   }
 
   /** Returns the number of records with unknown fields so far. */
@@ -168,7 +168,7 @@ final class Decoder {
 
   /** Marks {@code parent} if it lacks one of the unknown fields from {@code firstIndex} on. */
   void markDetachedFields(Object parent, int firstIndex) {
-    UnknownFields.listDetached(unknownFields.subList(firstIndex, unknownFields.size()), parent)
+    RetainedFields.listDetached(unknownFields.subList(firstIndex, unknownFields.size()), parent)
         .forEach(fields -> fields.markDetachedFrom(parent));
   }
 

@@ -90,8 +90,8 @@ final class Encoder {
 
   /** Writes the {@code ownFields} of {@code instance}, or those that it inherits. */
   @SuppressWarnings("ReferenceEquality")
-  void writeUnknownFields(Object instance, @Nullable UnknownFields ownFields) {
-    UnknownFields fields =
+  void writeUnknownFields(Object instance, @Nullable RetainedFields ownFields) {
+    RetainedFields fields =
         inheritance == null ? ownFields : inheritance.resolveFields(instance, ownFields);
     Decoded replacedObject = instance == wholeObject ? changes.previous : null;
     changes.addInstance(
@@ -110,7 +110,7 @@ final class Encoder {
     fields.values.forEach(
         (name, value) -> {
           generator.writeName(name);
-          try (CBORParser parser = Cbor.createParser(value.array)) {
+          try (CBORParser parser = Cbor.createParser(ByteArrays.getArray(value))) {
             parser.nextToken();
             Cbor.copyValue(parser, generator, referencedOids::add);
           }

@@ -2,7 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.RefusedException;
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.StoredCollection.State;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap;
@@ -154,7 +154,7 @@ final class EntryChanges {
 
   private CountMap.Changes addCountChanges(StoredIndex index, StoredIndex counts) {
     CountMap.Changes changes = new CountMap.Changes(index.getDefinition().findCountedKeyTypes());
-    writes.add(() -> counts.addAmounts(transaction, changes.listAmounts()));
+    writes.add(() -> CountWriter.addAmounts(transaction, counts, changes.listAmounts()));
     return changes;
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.objects.codec.Cbor;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.tree.TreeEntry;
@@ -119,7 +120,7 @@ sealed interface EntryValueCodec {
       try {
         return Decoder.decode(
             entry.value().length > 0 ? entry.value() : encodeReference(entry),
-            createSource(map, entry.key()),
+            createSource(map, entry.key(), assumesDeclaredTypes),
             decoder -> {
               decoder.setAssumesDeclaredTypes(assumesDeclaredTypes);
               return Objects.requireNonNull(decoder.readNullable(codec), "it is an empty Optional");
@@ -129,14 +130,12 @@ sealed interface EntryValueCodec {
       }
     }
 
-    private ValueSource createSource(MapHandle map, byte[] key) {
+    private ValueSource createSource(MapHandle map, byte[] key, boolean assumesDeclaredTypes) {
       return new ValueSource(
           map.rootOid(),
           snapshot -> {
-            TreeEntry entry = snapshot.openMap(map).findEntry(key);
-            return entry == null
-                ? null
-                : decode(map, entry, snapshot.database.codec.assumesDeclaredTypes);
+            TreeEntry entry = snapshot.openMap(map, NodeCache.NONE).findEntry(key);
+            return entry == null ? null : decode(map, entry, assumesDeclaredTypes);
           });
     }
 

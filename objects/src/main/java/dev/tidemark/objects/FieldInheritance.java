@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which records of one write get the {@link UnknownFields} of the value that it replaces.
+ * Decides which records of one write get the {@link RetainedFields} of the value that it replaces.
  * It belongs to the calling thread.
  *
  * <ol>
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldInheritance {
   /** The replaced value's unknown fields that no written instance has or inherits. */
-  private final Map<UnknownFields, Integer> inheritableFields = new HashMap<>();
+  private final Map<RetainedFields, Integer> inheritableFields = new HashMap<>();
 
-  private final IdentityHashMap<Object, UnknownFields> inheritedFields = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, RetainedFields> inheritedFields = new IdentityHashMap<>();
 
   /** For each instance that inherits, its matched positions that have not been written yet. */
   private final IdentityHashMap<Object, Integer> positionCounts = new IdentityHashMap<>();
@@ -43,7 +43,7 @@ final class FieldInheritance {
     this.snapshotTid = snapshotTid;
     previous.unknownFields().forEach(fields -> inheritableFields.merge(fields, 1, Integer::sum));
     RecordShape.visitValues(
-        value, item -> decrementCount(inheritableFields, UnknownFields.find(item)));
+        value, item -> decrementCount(inheritableFields, RetainedFields.find(item)));
     if (isWholeObject) {
       matchWholeObject(value, previous.value());
       matchComponents(value, previous.value());
@@ -53,8 +53,8 @@ final class FieldInheritance {
   }
 
   /** Returns the fields to write with {@code instance}, which has {@code ownFields} attached. */
-  @Nullable UnknownFields resolveFields(Object instance, @Nullable UnknownFields ownFields) {
-    UnknownFields inherited = inheritedFields.get(instance);
+  @Nullable RetainedFields resolveFields(Object instance, @Nullable RetainedFields ownFields) {
+    RetainedFields inherited = inheritedFields.get(instance);
     if (inherited != null && !decrementCount(positionCounts, instance)) {
       // The same instance is also in a position that had other fields, or none.
       throw inherited.createAmbiguityException();
@@ -68,8 +68,8 @@ final class FieldInheritance {
   }
 
   private void matchWholeObject(Object value, Object previous) {
-    UnknownFields own = UnknownFields.find(value);
-    UnknownFields stored = UnknownFields.find(previous);
+    RetainedFields own = RetainedFields.find(value);
+    RetainedFields stored = RetainedFields.find(previous);
     if (stored == null || stored.source == null || (own != null && own.isCleared())) {
       return;
     }
@@ -90,8 +90,8 @@ final class FieldInheritance {
 
   private void matchValues(@Nullable Object value, @Nullable Object previous) {
     if (value instanceof Record && previous != null && value.equals(previous)) {
-      UnknownFields fields = UnknownFields.find(previous);
-      UnknownFields own = UnknownFields.find(value);
+      RetainedFields fields = RetainedFields.find(previous);
+      RetainedFields own = RetainedFields.find(value);
       if (own != null && fields != null && own.isOlderThan(snapshotTid)) {
         own.checkContains(fields);
       } else if (own == null
@@ -121,7 +121,7 @@ final class FieldInheritance {
     }
   }
 
-  private void inheritFields(Object instance, UnknownFields fields) {
+  private void inheritFields(Object instance, RetainedFields fields) {
     inheritedFields.put(instance, fields);
     positionCounts.merge(instance, 1, Integer::sum);
   }

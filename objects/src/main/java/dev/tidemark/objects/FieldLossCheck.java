@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.RecordChanges.PlainRecord;
 import dev.tidemark.objects.codec.Encoded;
@@ -17,9 +18,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the writes of one transaction that could lose {@link UnknownFields}. A modified copy of a
- * record cannot be told from a different record, so neither rule guesses. Both cover the types that
- * share a sealed interface with the record's.
+ * Refuses the writes of one transaction that could lose {@link RetainedFields}. A modified copy of
+ * a record cannot be told from a different record, so neither rule guesses. Both cover the types
+ * that share a sealed interface with the record's.
  *
  * <ol>
  *   <li>Once the transaction has seen a record with unknown fields, it writes no new instance of
@@ -43,13 +44,13 @@ final class FieldLossCheck {
   private final ReadRecords readRecords = new ReadRecords();
 
   /** By type, the fields of the first record that was read, replaced, removed or written. */
-  private final Map<Class<?>, UnknownFields> seenFields = new HashMap<>();
+  private final Map<Class<?>, RetainedFields> seenFields = new HashMap<>();
 
-  /** By type, the {@linkplain UnknownFields#mergeValues union} of all dropped fields. */
-  private final Map<Class<?>, UnknownFields> droppedFields = new HashMap<>();
+  /** By type, the {@linkplain RetainedFields#mergeValues union} of all dropped fields. */
+  private final Map<Class<?>, RetainedFields> droppedFields = new HashMap<>();
 
   /** The written fields that were read in an earlier snapshot. */
-  private final List<UnknownFields> earlierFields = new ArrayList<>();
+  private final List<RetainedFields> earlierFields = new ArrayList<>();
 
   /** The written records that have not been looked up in {@link #readRecords} yet. */
   private final List<PlainRecord> pendingRecords = new ArrayList<>();
@@ -65,9 +66,8 @@ final class FieldLossCheck {
         transaction.getSnapshotTid(),
         source -> {
           // A snapshot of its own lacks this transaction's writes, and adds no read check.
-          try (ObjectSnapshot separate =
-              new ObjectSnapshot(
-                  database, ObjectSnapshot.beginSeparateRead(database.getClient(), transaction))) {
+          try (ReadTransaction separate =
+              ObjectSnapshot.beginSeparateRead(database.getClient(), transaction)) {
             return source.isUnchanged(separate);
           }
         },
@@ -136,24 +136,24 @@ final class FieldLossCheck {
     recordRemoval(value);
   }
 
-  private void recordSeen(List<UnknownFields> seen) {
-    for (UnknownFields fields : seen) {
+  private void recordSeen(List<RetainedFields> seen) {
+    for (RetainedFields fields : seen) {
       seenFields.putIfAbsent(fields.type, fields);
     }
   }
 
   /** Applies both rules to one write, and then adds it to the sum that the commit checks. */
   private void checkWrite(RecordChanges changes) {
-    Map<Class<?>, UnknownFields> dropped = new HashMap<>();
+    Map<Class<?>, RetainedFields> dropped = new HashMap<>();
     changes.addDroppedFields(dropped);
     for (PlainRecord written : changes.plainRecords) {
-      UnknownFields fields =
+      RetainedFields fields =
           findFields(written.isReplacement() ? dropped : seenFields, written.type());
       if (fields != null && !readRecords.containsInstance(written.original())) {
         throw fields.createAmbiguityException();
       }
     }
-    List<UnknownFields> earlier =
+    List<RetainedFields> earlier =
         changes.attachedFields.stream().filter(fields -> fields.isOlderThan(snapshotTid)).toList();
     checkEarlierFields(earlier, dropped);
     earlierFields.addAll(earlier);
@@ -168,7 +168,7 @@ final class FieldLossCheck {
     isScheduled = false; // A later hook may write.
     classifyPendingRecords();
     for (Class<?> type : unreadTypes) {
-      UnknownFields fields = findFields(droppedFields, type);
+      RetainedFields fields = findFields(droppedFields, type);
       if (fields != null) {
         throw fields.createAmbiguityException();
       }
@@ -178,9 +178,9 @@ final class FieldLossCheck {
 
   /** An instance whose source has changed may be an outdated version of a dropped record. */
   private void checkEarlierFields(
-      List<UnknownFields> written, Map<Class<?>, UnknownFields> droppedByType) {
+      List<RetainedFields> written, Map<Class<?>, RetainedFields> droppedByType) {
     Map<ValueSource, Boolean> isUnchangedBySource = new HashMap<>();
-    for (UnknownFields earlier : written) {
+    for (RetainedFields earlier : written) {
       if (findFields(droppedByType, earlier.type) != null
           && !isUnchangedBySource.computeIfAbsent(
               Objects.requireNonNull(earlier.source), unchangedSourceTest::test)) {
@@ -202,9 +202,9 @@ final class FieldLossCheck {
   }
 
   /** Returns the fields of a record that an instance of {@code type} can replace. */
-  private static @Nullable UnknownFields findFields(
-      Map<Class<?>, UnknownFields> fieldsByType, Class<?> type) {
-    for (UnknownFields fields : fieldsByType.values()) {
+  private static @Nullable RetainedFields findFields(
+      Map<Class<?>, RetainedFields> fieldsByType, Class<?> type) {
+    for (RetainedFields fields : fieldsByType.values()) {
       if (TypeFilter.canReplace(type, fields.type)) {
         return fields;
       }

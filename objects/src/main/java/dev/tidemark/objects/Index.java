@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.IndexDefinition.Projection;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,13 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Index<T, K, V> {
   /** The limit on the encoded size of a key and its sort value. A longer one refuses the write. */
-  public static final int MAX_KEY_BYTES = 500;
-
-  enum Kind {
-    UNIQUE,
-    NON_UNIQUE,
-    MULTI_VALUED
-  }
+  public static final int MAX_KEY_BYTES = MemberEntries.MAX_KEY_BYTES;
 
   final String name;
   final IndexDefinition definition;

@@ -107,7 +107,7 @@ final class IndexBatches {
     for (ObjectVersion object : objects) {
       if (new Membership(collectionOid).equals(ObjectHeader.findMembership(object))) {
         protectObject(transaction.unwrap(), object);
-        stored.getMemberMap().addMember(transaction, object.oid());
+        new MemberMap(stored).addMember(transaction, object.oid());
       }
     }
   }
@@ -126,7 +126,7 @@ final class IndexBatches {
     }
     long firstOid = findNextOid(transaction, indexes);
     List<ObjectVersion> members =
-        loadBatch(transaction, collection.stored.getMemberMap(), firstOid);
+        loadBatch(transaction, new MemberMap(collection.stored), firstOid);
     if (members.isEmpty()) {
       new IndexLifecycle(transaction, collectionOid).finishBuilds(indexes);
       return true;

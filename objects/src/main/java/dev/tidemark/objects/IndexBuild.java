@@ -85,7 +85,7 @@ final class IndexBuild {
     List<StoredIndex> indexes = IndexBatches.listUnfinishedIndexes(collection, isSelected);
     long firstOid = start.firstOid();
     MemberChunks chunks =
-        new MemberChunks(database, collection.stored.getMemberMap(), firstOid, growRoundSize());
+        new MemberChunks(database, new MemberMap(collection.stored), firstOid, growRoundSize());
     try (EntrySorter sorter = new EntrySorter(SORT_BUFFER_BYTES)) {
       BuildRound round = new BuildRound(database, collection, indexes, sorter);
       long nextOid = round.indexMembers(chunks, workers);

@@ -100,7 +100,7 @@ final class IndexChecker {
   /** The other threads' snapshots would lack them. */
   private boolean hasOwnWrites() {
     return Stream.concat(
-            Stream.of(collection.stored.getMemberMap().getHandle()),
+            Stream.of(new MemberMap(collection.stored).getHandle()),
             indexes.stream().map(StoredIndex::getHandle))
         .anyMatch(
             handle -> snapshot.openMap(handle) instanceof MapWriter map && map.getWriteCount() > 0);
@@ -230,7 +230,7 @@ final class IndexChecker {
 
   private long[] listMembers(long firstOid) {
     return snapshot.readWithoutCacheAdmission(
-        () -> collection.stored.getMemberMap().listOids(snapshot, firstOid, BATCH_MEMBERS));
+        () -> new MemberMap(collection.stored).listOids(snapshot, firstOid, BATCH_MEMBERS));
   }
 
   /** Passes {@code read} a view of the snapshot that no other thread uses. */

@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.Index.Kind;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 @StoredType(name = "tidemark.IndexDefinition")
 record IndexDefinition(
     Kind kind, Projection key, Optional<Projection> order, Optional<Projection> included) {
+  enum Kind {
+    UNIQUE,
+    NON_UNIQUE,
+    MULTI_VALUED
+  }
+
   /** A value that is computed from a member, with the name of its {@link KeyLayout}. */
   @StoredType(name = "tidemark.Projection")
   record Projection(String layout, KeyExpression expression) {
@@ -73,7 +78,9 @@ record IndexDefinition(
         included.map(Projection::withCurrentTokenizer));
   }
 
-  /** Returns whether it splits words with another {@link Words#VERSION} than this process. */
+  /**
+   * Returns whether it splits words with another {@link TokenizedText#VERSION} than this process.
+   */
   boolean hasOtherTokenizer() {
     return !equals(withCurrentTokenizer());
   }

@@ -98,7 +98,7 @@ final class IndexLifecycle {
             index.definition().orElseGet(() -> getDeclaredDefinition(index, declarations));
         State state = index.state() == State.BUILDING ? State.BUILDING : State.REBUILDING;
         boolean keepsKeysUnique =
-            definition.kind() == Index.Kind.UNIQUE
+            definition.kind() == IndexDefinition.Kind.UNIQUE
                 && !collection.isOutdated(index)
                 && (index.state() == State.COMPLETE
                     || !stored.listReplacedIndexes(index.name()).isEmpty());
@@ -268,7 +268,7 @@ final class IndexLifecycle {
             state,
             Optional.of(descriptor),
             Optional.of(definition));
-    if (!isCached && definition.kind() == Index.Kind.MULTI_VALUED) {
+    if (!isCached && definition.kind() == IndexDefinition.Kind.MULTI_VALUED) {
       transaction.writeProtectedMap(index.getHandle(), MapWriter::storeAsRuns);
     }
     return index;

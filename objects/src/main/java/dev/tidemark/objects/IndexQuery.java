@@ -5,7 +5,7 @@ import static dev.tidemark.objects.query.KeyCondition.createPrefixEnd;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.query.EntrySelection;

@@ -86,7 +86,7 @@ public final class IndexedCollection<T> {
    * @throws IllegalArgumentException if the index is not unique, or a value's key is null
    */
   public long insertAbsent(Index<T, ?, ?> uniqueIndex, Stream<? extends T> values) {
-    if (uniqueIndex.definition.kind() != Index.Kind.UNIQUE) {
+    if (uniqueIndex.definition.kind() != IndexDefinition.Kind.UNIQUE) {
       throw new IllegalArgumentException(
           "uniqueIndex must be unique, but %s is not".formatted(uniqueIndex.name));
     }
@@ -192,7 +192,7 @@ public final class IndexedCollection<T> {
     long[] references = object.referencedOids();
     return references.length == 0
         || references[0] == collection.oid
-        || collection.stored.getMemberMap().containsMember(snapshot, object.oid());
+        || new MemberMap(collection.stored).containsMember(snapshot, object.oid());
   }
 
   /** Loads what lookups or inserts of {@code keys} in a unique index need, in one batch. */

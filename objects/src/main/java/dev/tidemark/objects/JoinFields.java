@@ -1,6 +1,6 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.IndexDefinition.Projection;
 import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.EntryField.Part;

@@ -103,8 +103,11 @@ record KeyCodec(
                   Bytes.class,
                   "bytes",
                   (output, key) ->
-                      output.writeString(new String(key.array, StandardCharsets.ISO_8859_1)),
-                  input -> new Bytes(input.readString().getBytes(StandardCharsets.ISO_8859_1))),
+                      output.writeString(
+                          new String(ByteArrays.getArray(key), StandardCharsets.ISO_8859_1)),
+                  input ->
+                      ByteArrays.wrapArray(
+                          input.readString().getBytes(StandardCharsets.ISO_8859_1))),
               createScalar(
                   Ref.class,
                   "ref",

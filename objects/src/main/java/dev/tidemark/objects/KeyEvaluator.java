@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes {@link KeyExpression}s for one member. Its values are those of {@link StoredFields}, and
- * {@link Words} as a list. It belongs to the calling thread.
+ * {@link TokenizedText} as a list. It belongs to the calling thread.
  */
 final class KeyEvaluator {
   /** A member lacks a field whose value only its constructor knows. */
@@ -147,8 +147,8 @@ final class KeyEvaluator {
       case SPLIT -> List.of(((String) first).split(argument, 0));
       case LOWER_CASE -> CaseMapping.toLowerCase((String) first, Integer.parseInt(argument));
       case UPPER_CASE -> CaseMapping.toUpperCase((String) first, Integer.parseInt(argument));
-      case WORDS -> Words.splitText((String) first);
-      case WORD -> Words.createKey((String) first);
+      case WORDS -> new TokenizedText((String) first);
+      case WORD -> TokenizedText.createKey((String) first);
       default -> throw new IllegalArgumentException(expression.operator() + " accepts null");
     };
   }

@@ -92,7 +92,7 @@ record KeyExpression(KeyOperator operator, List<KeyExpression> operands, List<St
     return new KeyExpression(
         operator,
         operands.stream().map(KeyExpression::withCurrentTokenizer).toList(),
-        usesTokenizer() ? List.of(Words.VERSION) : arguments);
+        usesTokenizer() ? List.of(TokenizedText.VERSION) : arguments);
   }
 
   boolean usesTokenizer() {

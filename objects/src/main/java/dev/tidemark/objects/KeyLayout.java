@@ -124,7 +124,7 @@ final class KeyLayout {
       case "string" -> text;
       case "integer", "ref" -> Long.parseLong(text.strip());
       case "double" -> Double.parseDouble(text);
-      case "bytes" -> new Bytes(HexFormat.of().parseHex(text.strip()));
+      case "bytes" -> ByteArrays.wrapArray(HexFormat.of().parseHex(text.strip()));
       case "boolean" ->
           switch (text.strip().toLowerCase(Locale.ROOT)) {
             case "true" -> 1L;

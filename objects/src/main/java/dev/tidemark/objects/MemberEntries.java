@@ -1,6 +1,6 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.Index.Kind;
+import dev.tidemark.objects.IndexDefinition.Kind;
 import dev.tidemark.objects.IndexDefinition.Projection;
 import dev.tidemark.objects.KeyEvaluator.AbsentFieldException;
 import dev.tidemark.objects.StoredCollection.StoredIndex;
@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * keeps each member reachable, and a query tells the server where the key has the member.
  */
 final class MemberEntries {
+  /** The limit on the encoded size of a key and its sort value. */
+  static final int MAX_KEY_BYTES = 500;
+
   /** What an entry of 1,024 bytes has left beside the longest key. */
   private static final int MAX_INCLUDED_BYTES = 480;
 
@@ -111,9 +114,9 @@ final class MemberEntries {
       difference =
           Arrays.equals(previous.suffix, current.suffix)
                   && Arrays.equals(previous.includedValue, current.includedValue)
-                  && current.suffix.length + Words.MAX_KEY_BYTES <= Index.MAX_KEY_BYTES
-                  && before.evaluateExpression(expression) instanceof Words previousWords
-                  && after.evaluateExpression(expression) instanceof Words currentWords
+                  && current.suffix.length + TokenizedText.MAX_KEY_BYTES <= MAX_KEY_BYTES
+                  && before.evaluateExpression(expression) instanceof TokenizedText previousWords
+                  && after.evaluateExpression(expression) instanceof TokenizedText currentWords
               ? previousWords.computeDifference(currentWords)
               : null;
     } catch (IllegalArgumentException
@@ -204,7 +207,7 @@ final class MemberEntries {
             ? member.evaluateList(expression)
             : Collections.singletonList(member.evaluateExpression(expression));
     int expectedCount =
-        keys instanceof Words words ? words.estimateCount() : ((Collection<?>) keys).size();
+        keys instanceof TokenizedText words ? words.estimateCount() : ((Collection<?>) keys).size();
     MemberEntries entries =
         new MemberEntries(definition.kind(), Math.min(expectedCount, MAX_EXPECTED_COUNT));
     entries.addKeys(definition, keys);
@@ -216,7 +219,7 @@ final class MemberEntries {
 
   private void addKeys(IndexDefinition definition, Iterable<? extends @Nullable Object> values) {
     CRC32C crc = new CRC32C();
-    if (values instanceof Words words) {
+    if (values instanceof TokenizedText words) {
       words.writeKeys(keys, () -> addWrittenKey(crc));
       return;
     }
@@ -277,10 +280,10 @@ final class MemberEntries {
   private void checkKeySizes(int sortValueBytes) {
     for (int keyIndex = 0; keyIndex < getCount(); keyIndex++) {
       int sizeBytes = offsets.getInt(keyIndex + 1) - offsets.getInt(keyIndex) + sortValueBytes;
-      if (sizeBytes > Index.MAX_KEY_BYTES) {
+      if (sizeBytes > MAX_KEY_BYTES) {
         throw new IllegalArgumentException(
             "a key and its sort value have %s bytes; the limit is %s. Let the key function shorten or omit such a key"
-                .formatted(sizeBytes, Index.MAX_KEY_BYTES));
+                .formatted(sizeBytes, MAX_KEY_BYTES));
       }
     }
   }

@@ -10,6 +10,10 @@ import dev.tidemark.tree.TreeEntry;
 
 /** The map with one entry for each member of a collection, by OID. It keeps them reachable. */
 record MemberMap(Ref<?> root) {
+  MemberMap(StoredCollection collection) {
+    this(collection.members());
+  }
+
   MapHandle getHandle() {
     return new MapHandle(root.oid(), StoredCollection.NODE_BYTES);
   }

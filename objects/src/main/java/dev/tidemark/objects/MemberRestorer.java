@@ -48,13 +48,13 @@ final class MemberRestorer implements ProtectedRestorer {
     } else {
       if (previousCollection != null) {
         changeEntries(previousCollection, oid, current.data(), null);
-        previousCollection.stored.getMemberMap().removeMember(transaction, oid);
-        previousCollection.stored.addToMemberCount(transaction, -1);
+        new MemberMap(previousCollection.stored).removeMember(transaction, oid);
+        CountWriter.addToMemberCount(transaction, previousCollection.stored, -1);
       }
       if (collection != null) {
         changeEntries(collection, oid, null, target.data());
-        collection.stored.getMemberMap().addMember(transaction, oid);
-        collection.stored.addToMemberCount(transaction, 1);
+        new MemberMap(collection.stored).addMember(transaction, oid);
+        CountWriter.addToMemberCount(transaction, collection.stored, 1);
       }
     }
     Transaction raw = transaction.unwrap();
@@ -106,7 +106,7 @@ final class MemberRestorer implements ProtectedRestorer {
       }
       MemberEntries current = computeCurrentEntries(index, oid, before);
       MemberEntries target = computeTargetEntries(index, oid, after);
-      if (index.getDefinition().kind() == Index.Kind.UNIQUE) {
+      if (index.getDefinition().kind() == IndexDefinition.Kind.UNIQUE) {
         MemberEntries none = MemberEntries.computeEntries(index, oid, null);
         writeChange(collection, oid, index, current, none);
         uniqueKeyWrites.add(() -> takeUniqueKey(collection, oid, index, none, target));

@@ -69,7 +69,7 @@ final class MemberWriter implements ObjectWriter {
     for (Ref<?> definitions : collections) {
       CollectionVersion collection = CollectionVersion.findVersion(snapshot, definitions.oid());
       if (collection != null
-          && (collection.stored.getMemberMap().containsMember(snapshot, oid)
+          && (new MemberMap(collection.stored).containsMember(snapshot, oid)
               || collection.stored.previousMembers().stream()
                   .anyMatch(root -> new MemberMap(root).containsMember(snapshot, oid)))) {
         return new MemberWriter(collection, oid, null, true);
@@ -125,12 +125,14 @@ final class MemberWriter implements ObjectWriter {
           transaction.unwrap().checkCurrent(collection.oid);
           changes.writeEntries();
           if (data == null) {
-            collection.stored.getMemberMap().removeMember(transaction, oid);
+            new MemberMap(collection.stored).removeMember(transaction, oid);
           } else if (previous == null || !previous.kind().isProtected()) {
-            collection.stored.getMemberMap().addMember(transaction, oid);
+            new MemberMap(collection.stored).addMember(transaction, oid);
           }
-          collection.stored.addToMemberCount(
-              transaction, (data == null ? 0 : 1) - (previous == null && !isDamaged ? 0 : 1));
+          CountWriter.addToMemberCount(
+              transaction,
+              collection.stored,
+              (data == null ? 0 : 1) - (previous == null && !isDamaged ? 0 : 1));
           return true;
         });
   }

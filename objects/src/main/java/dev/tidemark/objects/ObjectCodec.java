@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.objects.codec.Encoded;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -154,8 +155,8 @@ final class ObjectCodec {
     return formerHashes.isEmpty() ? header : header.withFormerTypes(formerHashes);
   }
 
-  private @Nullable Decoded findObject(ObjectSnapshot snapshot, long oid) {
-    byte[] data = snapshot.unwrap().loadVersion(oid).data();
+  private @Nullable Decoded findObject(ReadTransaction snapshot, long oid) {
+    byte[] data = snapshot.loadVersion(oid).data();
     return data == null ? null : decodeObject(oid, data);
   }
 

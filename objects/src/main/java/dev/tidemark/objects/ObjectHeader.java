@@ -30,6 +30,8 @@ record ObjectHeader(
     List<Integer> relatedHashes,
     List<Integer> formerTypeHashes,
     @Nullable Membership membership) {
+  static final String COLLECTION_TYPE_NAME = "tidemark.Collection";
+
   static final int FIRST_FORMAT_VERSION = 1;
   static final int FORMAT_VERSION = 2;
 
@@ -61,7 +63,7 @@ record ObjectHeader(
   /** Returns whether {@code object} holds the definitions of an indexed collection. */
   static boolean isCollection(ObjectVersion object) {
     ObjectHeader header = findHeader(object);
-    return header != null && header.typeName.equals(StoredCollection.TYPE_NAME);
+    return header != null && header.typeName.equals(COLLECTION_TYPE_NAME);
   }
 
   /** Reads from the object's first token, and stops at the first token of its fields. */

@@ -410,7 +410,7 @@ public final class ObjectTransaction extends ObjectSnapshot {
     if (writer == null) {
       throw loadRefusal;
     }
-    UnknownFields fields = UnknownFields.find(value);
+    RetainedFields fields = RetainedFields.find(value);
     if (fields == null || !fields.isCleared()) {
       throw new RefusedException(
           loadRefusal.getCode(),

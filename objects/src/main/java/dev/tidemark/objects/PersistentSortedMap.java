@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * write the same leaf. A change that throws makes its transaction's commit fail, so a part of it is
  * never saved.
  */
+@HandleCodec(TreeHandleCodec.class)
 public final class PersistentSortedMap<K, V> {
   final MapHandle handle;
   final KeyCodec keyCodec;

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link PersistentSortedMap} without values. Store it in a record's field. */
+@HandleCodec(TreeHandleCodec.class)
 public final class PersistentSortedSet<K> {
   final PersistentSortedMap<K, Boolean> map;
 

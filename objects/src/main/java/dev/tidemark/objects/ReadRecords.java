@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The record instances that one transaction has read. Only identity distinguishes one without
- * {@link UnknownFields} from a new instance, which may be the copy of a record that has some. One
+ * {@link RetainedFields} from a new instance, which may be the copy of a record that has some. One
  * thread uses it at a time.
  */
 final class ReadRecords {
@@ -61,7 +61,7 @@ final class ReadRecords {
   private static void addInstances(Decoded decoded, Cache<Object, Boolean> instances) {
     // A constructor replaced these records with copies, which only seem to have no fields.
     Set<Class<?>> detachedTypes =
-        UnknownFields.listDetached(decoded.unknownFields(), decoded.value()).stream()
+        RetainedFields.listDetached(decoded.unknownFields(), decoded.value()).stream()
             .map(fields -> fields.type)
             .collect(Collectors.toSet());
     RecordShape.visitValues(

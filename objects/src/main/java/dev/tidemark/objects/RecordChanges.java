@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that one write stores, and the {@link UnknownFields} of the replaced value that it
+ * The records that one write stores, and the {@link RetainedFields} of the replaced value that it
  * drops. {@link FieldLossCheck} judges them. It belongs to the calling thread.
  */
 final class RecordChanges {
@@ -22,12 +22,12 @@ final class RecordChanges {
   record PlainRecord(Class<?> type, Object original, boolean isReplacement) {}
 
   /** With {@code sourceOid}, an equal record of another object or map cancels no removal. */
-  private record RecordKey(Object value, UnknownFields fields, long sourceOid) {}
+  private record RecordKey(Object value, RetainedFields fields, long sourceOid) {}
 
   final List<PlainRecord> plainRecords = new ArrayList<>();
 
   /** The unknown fields that the written instances have attached. */
-  final List<UnknownFields> attachedFields = new ArrayList<>();
+  final List<RetainedFields> attachedFields = new ArrayList<>();
 
   final @Nullable Decoded previous;
   final long snapshotTid;
@@ -44,15 +44,15 @@ final class RecordChanges {
     this.snapshotTid = snapshotTid;
     this.needsMatching = needsMatching;
     if (previous != null && !previous.unknownFields().isEmpty()) {
-      UnknownFields.listDetached(previous.unknownFields(), previous.value())
+      RetainedFields.listDetached(previous.unknownFields(), previous.value())
           .forEach(fields -> countRemoval(new Object(), fields));
       RecordShape.visitValues(
-          previous.value(), item -> countRemoval(item, UnknownFields.find(item)));
+          previous.value(), item -> countRemoval(item, RetainedFields.find(item)));
     }
   }
 
   /** Notes a written {@code instance}, which has {@code ownFields} attached. */
-  void addInstance(Object instance, @Nullable UnknownFields ownFields, boolean isReplacement) {
+  void addInstance(Object instance, @Nullable RetainedFields ownFields, boolean isReplacement) {
     if (ownFields == null) {
       plainRecords.add(new PlainRecord(instance.getClass(), instance, isReplacement));
     } else if (ownFields.source != null) {
@@ -63,7 +63,7 @@ final class RecordChanges {
   }
 
   /** Notes that the record {@code original} is written again with its {@code fields}. */
-  void keepFields(Object original, UnknownFields fields) {
+  void keepFields(Object original, RetainedFields fields) {
     if (fields.source != null && !removalCounts.isEmpty()) {
       removalCounts.computeIfPresent(
           createKey(original, fields), (_, count) -> count == 1 ? null : count - 1);
@@ -71,19 +71,19 @@ final class RecordChanges {
   }
 
   /** Adds the dropped fields to {@code droppedByType}. */
-  void addDroppedFields(Map<Class<?>, UnknownFields> droppedByType) {
+  void addDroppedFields(Map<Class<?>, RetainedFields> droppedByType) {
     for (RecordKey key : removalCounts.keySet()) {
-      droppedByType.merge(key.fields().type, key.fields(), UnknownFields::mergeValues);
+      droppedByType.merge(key.fields().type, key.fields(), RetainedFields::mergeValues);
     }
   }
 
-  private void countRemoval(Object value, @Nullable UnknownFields fields) {
+  private void countRemoval(Object value, @Nullable RetainedFields fields) {
     if (fields != null && fields.source != null) {
       removalCounts.merge(createKey(value, fields), 1, Integer::sum);
     }
   }
 
-  private static RecordKey createKey(Object value, UnknownFields fields) {
+  private static RecordKey createKey(Object value, RetainedFields fields) {
     return new RecordKey(value, fields, Objects.requireNonNull(fields.source).oid);
   }
 }

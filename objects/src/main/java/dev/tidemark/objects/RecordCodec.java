@@ -23,6 +23,9 @@ import tools.jackson.core.io.SerializedString;
  * keeps the stored fields that it lacks.
  */
 final class RecordCodec implements ValueCodec {
+  /** The fields that every version of a sorted collection's handle has. */
+  private static final List<String> HANDLE_FIELDS = List.of("root", "maxNodeBytes", "key");
+
   private static final SerializableString ID_FIELD = new SerializedString(TypeIdentity.ID_FIELD);
   private static final ClassValue<RecordCodec> INSTANCES =
       new ClassValue<>() {
@@ -133,9 +136,9 @@ final class RecordCodec implements ValueCodec {
     }
     shape.checkReconstructible(value, values);
     if (shape.mayHaveUnknownFields) {
-      UnknownFields.checkNotDetached(value);
+      RetainedFields.checkNotDetached(value);
     }
-    encoder.writeUnknownFields(value, UnknownFields.find(value));
+    encoder.writeUnknownFields(value, RetainedFields.find(value));
     encoder.generator.writeEndObject();
   }
 
@@ -268,7 +271,7 @@ final class RecordCodec implements ValueCodec {
 
   /** A sorted collection's handle, like a nested record of version 0.1, has no type ID. */
   private void checkNotHandle(Set<String> unknownNames, boolean[] present) {
-    for (String name : TreeHandleCodec.REQUIRED_FIELDS) {
+    for (String name : HANDLE_FIELDS) {
       Integer index = indexByName.get(name);
       if (index == null ? !unknownNames.contains(name) : !present[index]) {
         return;
@@ -297,7 +300,7 @@ final class RecordCodec implements ValueCodec {
     }
     unknownValues.forEach(
         (name, value) -> {
-          if (field.codec().acceptsKind(Cbor.getKind(value.array))) {
+          if (field.codec().acceptsKind(Cbor.getKind(ByteArrays.getArray(value)))) {
             throw new SchemaException(
                 "%1$s is absent, and the stored record has the unknown field %2$s of a compatible type. If the component was renamed, annotate it with @StoredField(name = \"%2$s\"); otherwise set @StoredField(defaultValue or defaultToEmpty), or list %2$s in @StoredType(removedFields)"
                     .formatted(getQualifiedName(field), name));

@@ -25,7 +25,9 @@ final class RecordShape {
 
   final List<RecordComponent> components;
 
-  /** False until an instance has {@link UnknownFields}, which saves a lookup per written record. */
+  /**
+   * False until an instance has {@link RetainedFields}, which saves a lookup per written record.
+   */
   volatile boolean mayHaveUnknownFields;
 
   private final Class<?> type;

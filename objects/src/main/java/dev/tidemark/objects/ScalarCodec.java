@@ -152,9 +152,9 @@ record ScalarCodec(
         Bytes.class,
         new ScalarCodec(
             Cbor.Kind.BYTES,
-            (generator, value) -> generator.writeBinary(((Bytes) value).array),
-            decoder -> new Bytes(decoder.readBytes()),
-            text -> new Bytes(java.util.HexFormat.of().parseHex(text)),
+            (generator, value) -> generator.writeBinary(ByteArrays.getArray((Bytes) value)),
+            decoder -> ByteArrays.wrapArray(decoder.readBytes()),
+            text -> ByteArrays.wrapArray(java.util.HexFormat.of().parseHex(text)),
             null));
     codecs.put(
         String.class,

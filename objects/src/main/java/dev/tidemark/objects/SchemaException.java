@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * effect.
  */
 public final class SchemaException extends TidemarkException {
-  SchemaException(String message) {
+  public SchemaException(String message) {
     super(message);
   }
 
-  SchemaException(String message, @Nullable Throwable cause) {
+  public SchemaException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.objects.query.CountMap;
-import dev.tidemark.objects.query.CountMap.KeyCount;
 import dev.tidemark.tree.NodeLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     #MEMBER_COUNT_NAME}. One that is being dropped is among the indexes instead
  */
 @StoredType(
-    name = StoredCollection.TYPE_NAME,
+    name = ObjectHeader.COLLECTION_TYPE_NAME,
     removedFields = {"nextIndexId", "verifiedIndexIds"})
 record StoredCollection(
     String name,
@@ -32,7 +31,6 @@ record StoredCollection(
     @StoredField(defaultToEmpty = true) Set<String> memberTypes,
     @StoredField(defaultToEmpty = true) List<Ref<?>> previousMembers,
     @StoredField(defaultToEmpty = true) List<StoredIndex> counts) {
-  static final String TYPE_NAME = "tidemark.Collection";
   static final int NODE_BYTES = NodeLimits.DEFAULT_NODE_BYTES;
 
   /** No index has a blank name. */
@@ -88,12 +86,6 @@ record StoredCollection(
 
     StoredIndex withState(State newState) {
       return new StoredIndex(name, root, cached, newState, descriptor, definition);
-    }
-
-    /** Adds to the counters of this map of counts. */
-    void addAmounts(ObjectTransaction transaction, List<KeyCount> amounts) {
-      transaction.writeProtectedMap(
-          getHandle(), map -> amounts.forEach(amount -> map.add(amount.key(), amount.count())));
     }
   }
 
@@ -159,18 +151,6 @@ record StoredCollection(
   StoredCollection withCounts(List<StoredIndex> newCounts) {
     return new StoredCollection(
         name, members, indexes, membersDescriptor, memberTypes, previousMembers, newCounts);
-  }
-
-  /** Adds {@code amount} to the count of the members, if there is one. */
-  void addToMemberCount(ObjectTransaction transaction, int amount) {
-    StoredIndex memberCount = findCounts(MEMBER_COUNT_NAME);
-    if (memberCount != null && amount != 0) {
-      memberCount.addAmounts(transaction, List.of(new KeyCount(CountMap.TOTAL_KEY, amount)));
-    }
-  }
-
-  MemberMap getMemberMap() {
-    return new MemberMap(members);
   }
 
   StoredCollection addIndex(StoredIndex index) {

@@ -66,7 +66,7 @@ record StoredFields(Map<String, @Nullable Object> valueByName) {
       case VALUE_NUMBER_FLOAT -> Double.valueOf(parser.getDoubleValue());
       case VALUE_TRUE -> Long.valueOf(1);
       case VALUE_FALSE -> Long.valueOf(0);
-      case VALUE_EMBEDDED_OBJECT -> new Bytes(parser.getBinaryValue());
+      case VALUE_EMBEDDED_OBJECT -> ByteArrays.wrapArray(parser.getBinaryValue());
       case START_OBJECT -> readRecord(parser, names);
       case START_ARRAY -> {
         List<@Nullable Object> elements = new ArrayList<>();

@@ -6,8 +6,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of {@link Words} that an edit removes from a text and adds to it. Only the changed parts
- * are split, and the rest is searched once for their words.
+ * The keys of {@link TokenizedText} that an edit removes from a text and adds to it. Only the
+ * changed parts are split, and the rest is searched once for their words.
  *
  * <p>No word crosses an ASCII separator. So any alignment of the two texts gives the same result,
  * if each common part ends at such a separator or at the end of both texts. A worse alignment only
@@ -38,7 +38,7 @@ record TextDifference(Set<String> removedKeys, Set<String> addedKeys) {
         changedKeys.remove(key);
       }
     }
-    Words.splitText(previous).removeOccurringKeys(changedKeys, alignment.commonBounds);
+    new TokenizedText(previous).removeOccurringKeys(changedKeys, alignment.commonBounds);
     removedKeys.retainAll(changedKeys);
     addedKeys.retainAll(changedKeys);
     return new TextDifference(removedKeys, addedKeys);
@@ -46,7 +46,7 @@ record TextDifference(Set<String> removedKeys, Set<String> addedKeys) {
 
   private static Set<String> collectKeys(StringBuilder text) {
     Set<String> keys = new HashSet<>();
-    Words.splitText(text.toString()).forEach(keys::add);
+    new TokenizedText(text.toString()).forEach(keys::add);
     return keys;
   }
 
@@ -91,7 +91,7 @@ record TextDifference(Set<String> removedKeys, Set<String> addedKeys) {
       if (previousOffset + length < previous.length()
           || currentOffset + length < current.length()) {
         while (length > 0
-            && !Words.isAsciiSeparator(previous.charAt(previousOffset + length - 1))) {
+            && !TokenizedText.isAsciiSeparator(previous.charAt(previousOffset + length - 1))) {
           length--;
         }
       }
@@ -105,7 +105,8 @@ record TextDifference(Set<String> removedKeys, Set<String> addedKeys) {
     private boolean skipToAnchor() {
       int start = previousOffset;
       for (int stride = ANCHOR_CHARS; searchCount++ < MAX_SEARCH_COUNT; stride *= 2) {
-        while (start < previous.length() && !Words.isAsciiSeparator(previous.charAt(start))) {
+        while (start < previous.length()
+            && !TokenizedText.isAsciiSeparator(previous.charAt(start))) {
           start++;
         }
         if (start >= previous.length()) {

@@ -2,8 +2,6 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import java.lang.reflect.Type;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -13,17 +11,15 @@ import tools.jackson.core.JsonToken;
  * description. {@link TypeMigration} completes such handles.
  */
 final class TreeHandleCodec implements ValueCodec {
-  static final List<String> REQUIRED_FIELDS = List.of("root", "maxNodeBytes", "key");
-
   private final KeyCodec keyCodec;
   private final EntryValueCodec valueCodec;
   private final boolean isSet;
 
-  /** Creates a set's codec if {@code valueType} is null. */
-  TreeHandleCodec(Type keyType, @Nullable Type valueType) {
-    keyCodec = KeyCodec.create(Codecs.getRawType(keyType));
-    valueCodec = valueType == null ? EntryValueCodec.NONE : EntryValueCodec.create(valueType);
-    isSet = valueType == null;
+  /** A set has one type argument, and a map has two. */
+  TreeHandleCodec(Type[] typeArguments) {
+    isSet = typeArguments.length == 1;
+    keyCodec = KeyCodec.create(Codecs.getRawType(typeArguments[0]));
+    valueCodec = isSet ? EntryValueCodec.NONE : EntryValueCodec.create(typeArguments[1]);
   }
 
   @Override

@@ -8,8 +8,8 @@ import com.ibm.icu.util.ULocale;
 import java.util.function.Consumer;
 
 /**
- * The rules of {@link Words} outside ASCII. All character data comes from ICU4J and none from the
- * JDK, so that {@link Words#VERSION} determines the result. Thread-safe.
+ * The rules of {@link TokenizedText} outside ASCII. All character data comes from ICU4J and none
+ * from the JDK, so that {@link TokenizedText#VERSION} determines the result. Thread-safe.
  */
 final class UnicodeWords {
   /**

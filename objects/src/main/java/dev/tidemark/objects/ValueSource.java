@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.ReadTransaction;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -16,9 +17,9 @@ final class ValueSource {
 
   private volatile long checksum;
 
-  private final Function<ObjectSnapshot, @Nullable Decoded> reader;
+  private final Function<ReadTransaction, @Nullable Decoded> reader;
 
-  ValueSource(long oid, Function<ObjectSnapshot, @Nullable Decoded> reader) {
+  ValueSource(long oid, Function<ReadTransaction, @Nullable Decoded> reader) {
     this.oid = oid;
     this.reader = reader;
   }
@@ -31,7 +32,7 @@ final class ValueSource {
   }
 
   /** Returns whether {@code snapshot} has the recorded data at this source. */
-  boolean isUnchanged(ObjectSnapshot snapshot) {
+  boolean isUnchanged(ReadTransaction snapshot) {
     try {
       Decoded value = reader.apply(snapshot);
       ValueSource current = value == null ? null : value.findSource();

@@ -201,7 +201,7 @@ class BulkBuildTest {
   private void insertStories(int count) {
     stories.insertAll(streamStories(count));
     long[] oids =
-        database.read(tx -> tx.get(stories.definitions).getMemberMap().listOids(tx, 0, count));
+        database.read(tx -> new MemberMap(tx.get(stories.definitions)).listOids(tx, 0, count));
     Arrays.stream(oids).mapToObj(Ref<Story>::new).forEach(members::add);
   }
 

@@ -138,7 +138,7 @@ class CountsTest {
     database.execute(
         tx -> {
           List<KeyCount> amounts = List.of(new KeyCount(CountMap.TOTAL_KEY, 2));
-          readStored(posts, tx).findCounts("bySection").addAmounts(tx, amounts);
+          CountWriter.addAmounts(tx, readStored(posts, tx).findCounts("bySection"), amounts);
         });
     assertThat(database.read(posts::checkIndexes).violations())
         .containsExactly("bySection: the count of the index differs from its entries by 2");

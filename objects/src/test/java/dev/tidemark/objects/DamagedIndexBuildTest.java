@@ -98,7 +98,7 @@ class DamagedIndexBuildTest {
     }
     database.execute(
         tx -> {
-          MapHandle handle = tx.get(posts.definitions).getMemberMap().getHandle();
+          MapHandle handle = new MemberMap(tx.get(posts.definitions)).getHandle();
           byte[] key = KeyCodec.create(Long.class).encode(oids[0]).data();
           // The value is otherwise unused, and makes the leaf contain the marker.
           TreeEntry entry =
@@ -129,7 +129,7 @@ class DamagedIndexBuildTest {
     openDatabase();
     IndexFixture.storeObjects(client);
     posts = database.openCollection("whole", Post.class, BY_SLUG);
-    return database.read(tx -> tx.get(posts.definitions).getMemberMap().listOids(tx, 0, 4));
+    return database.read(tx -> new MemberMap(tx.get(posts.definitions)).listOids(tx, 0, 4));
   }
 
   private List<Ref<Post>> damageOldMembers(int... memberIndexes) throws IOException {

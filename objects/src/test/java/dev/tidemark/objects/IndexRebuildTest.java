@@ -184,7 +184,7 @@ class IndexRebuildTest {
         new KeyExpression(KeyOperator.WORDS, key.expression().operands(), List.of("1"));
     IndexDefinition definition =
         new IndexDefinition(
-            Index.Kind.MULTI_VALUED,
+            IndexDefinition.Kind.MULTI_VALUED,
             new Projection(key.layout(), otherWords),
             Optional.empty(),
             Optional.empty());
@@ -214,7 +214,7 @@ class IndexRebuildTest {
 
   /** Returns the fourth member of {@link IndexFixture}, and then "a", "b" and "c". */
   private List<Ref<Post>> listMembers(IndexedCollection<Post> posts) {
-    long[] oids = database.read(tx -> tx.get(posts.definitions).getMemberMap().listOids(tx, 0, 9));
+    long[] oids = database.read(tx -> new MemberMap(tx.get(posts.definitions)).listOids(tx, 0, 9));
     return Arrays.stream(oids).mapToObj(Ref<Post>::new).toList();
   }
 

@@ -275,7 +275,7 @@ class IndexedCollectionTest {
       writes.add(tx -> tx.replaceWithMap(new MapHandle(oid, 4096)));
     }
     for (MapHandle handle :
-        List.of(stored.getMemberMap().getHandle(), stored.findIndex("byWord").getHandle())) {
+        List.of(new MemberMap(stored).getHandle(), stored.findIndex("byWord").getHandle())) {
       writes.add(tx -> tx.openMap(handle, NodeCache.NONE).remove(new byte[1]));
       writes.add(tx -> tx.openMap(handle, NodeCache.NONE).clear());
       writes.add(tx -> tx.openMap(handle, NodeCache.NONE).delete());

@@ -144,7 +144,7 @@ class WordsTest {
       text.append(character).append(text.length() % 7 == 0 ? " " : "");
     }
     KeyWriter keys = new KeyWriter();
-    Words.splitText(text.toString()).writeKeys(keys, () -> {});
+    new TokenizedText(text.toString()).writeKeys(keys, () -> {});
     CRC32C checksum = new CRC32C();
     checksum.update(keys.getArray(), 0, keys.getSize());
     assertThat(Words.VERSION + " " + checksum.getValue()).isEqualTo("3-icu79.1 1048865621");
@@ -174,8 +174,8 @@ class WordsTest {
             "x".repeat(63));
     Random random = new Random(1);
     for (int round = 0; round < 5000; round++) {
-      Words words =
-          Words.splitText(
+      TokenizedText words =
+          new TokenizedText(
               random
                   .ints(random.nextInt(12), 0, parts.size())
                   .mapToObj(parts::get)
