@@ -7,10 +7,23 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import dev.tidemark.client.TidemarkClientBuilder;
+import dev.tidemark.objects.Bytes;
+import dev.tidemark.objects.KeyFunction;
+import dev.tidemark.objects.Ref;
+import dev.tidemark.objects.SchemaException;
+import dev.tidemark.objects.StoredField;
+import dev.tidemark.objects.StoredType;
+import dev.tidemark.objects.ValueConverter;
+import dev.tidemark.objects.Words;
+import dev.tidemark.objects.ZonedTimestamp;
 import java.io.ObjectInput;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,11 +69,40 @@ class ArchitectureTest {
   @Test
   void packagesFormNoCycle() {
     slices()
-        .matching("dev.tidemark.(**)")
+        .assignedFrom(new PackageSlices())
         .should()
         .beFreeOfCycles()
         .ignoreDependency(belongToAnyOf(TidemarkClientBuilder.class), alwaysTrue())
         .check(PRODUCT);
+  }
+
+  /**
+   * One slice for each package, and one for the values that the API of objects shares with its
+   * codecs.
+   */
+  private static final class PackageSlices implements SliceAssignment {
+    private static final DescribedPredicate<JavaClass> OBJECT_VALUES =
+        belongToAnyOf(
+            Bytes.class,
+            KeyFunction.class,
+            Ref.class,
+            SchemaException.class,
+            StoredField.class,
+            StoredType.class,
+            ValueConverter.class,
+            Words.class,
+            ZonedTimestamp.class);
+
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      return SliceIdentifier.of(
+          OBJECT_VALUES.test(type) ? "values of objects" : type.getPackageName());
+    }
+
+    @Override
+    public String getDescription() {
+      return "packages";
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.objects.value.TypeFilter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectDescription;
 import dev.tidemark.protocol.ObjectKind;

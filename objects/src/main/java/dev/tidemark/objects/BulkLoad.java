@@ -1,8 +1,10 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.Priority;
-import dev.tidemark.objects.IndexDefinition.Kind;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.IndexDefinition.Kind;
+import dev.tidemark.objects.expression.KeyEvaluator;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.objects.value.Decoded;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

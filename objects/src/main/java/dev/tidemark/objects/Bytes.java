@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * share decoded objects.
  */
 public final class Bytes implements Comparable<Bytes> {
-  final byte[] array;
+  private final byte[] array;
 
-  /** Takes ownership of {@code array}. */
-  Bytes(byte[] array) {
+  /** Takes ownership of {@code array}. {@code ByteArrays} uses it and the field by reflection. */
+  private Bytes(byte[] array) {
     this.array = array;
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.objects.value.TypeFilter;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;

@@ -2,8 +2,12 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.State;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
+import dev.tidemark.objects.value.ObjectHeader;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.value.ObjectHeader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

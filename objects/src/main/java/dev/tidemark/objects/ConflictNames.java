@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.base.Escapes;
 import dev.tidemark.client.ConflictException;
+import dev.tidemark.objects.value.Membership;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.StoredCollection.MapDescriptor;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.index.StoredCollection.MapDescriptor;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap.KeyCount;
 import java.util.ArrayList;
 import java.util.Iterator;

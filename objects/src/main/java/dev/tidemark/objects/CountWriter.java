@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap;
 import dev.tidemark.objects.query.CountMap.KeyCount;
 import java.util.List;

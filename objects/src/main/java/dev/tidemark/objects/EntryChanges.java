@@ -2,9 +2,10 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.RefusedException;
-import dev.tidemark.objects.IndexDefinition.Kind;
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.IndexDefinition.Kind;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection.State;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.tree.KeyInterval;

@@ -5,6 +5,8 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.value.ObjectHeader;
+import dev.tidemark.objects.value.TypeFilter;
 import dev.tidemark.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

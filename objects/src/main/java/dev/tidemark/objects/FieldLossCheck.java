@@ -2,8 +2,14 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
-import dev.tidemark.objects.RecordChanges.PlainRecord;
 import dev.tidemark.objects.codec.Encoded;
+import dev.tidemark.objects.value.Decoded;
+import dev.tidemark.objects.value.ReadRecords;
+import dev.tidemark.objects.value.RecordChanges;
+import dev.tidemark.objects.value.RecordChanges.PlainRecord;
+import dev.tidemark.objects.value.RetainedFields;
+import dev.tidemark.objects.value.TypeFilter;
+import dev.tidemark.objects.value.ValueSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,14 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.IndexDefinition.Kind;
-import dev.tidemark.objects.IndexDefinition.Projection;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.expression.IndexDefinition.Kind;
+import dev.tidemark.objects.expression.IndexDefinition.Projection;
+import dev.tidemark.objects.expression.KeyExpression;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.translator.ComponentExpressions;
+import dev.tidemark.objects.translator.KeyTranslator;
+import dev.tidemark.objects.translator.UntranslatableException;
+import dev.tidemark.objects.value.KeyCodec;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.index.EntrySorter;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,6 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.objects.codec.KeyReader;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.value.KeyCodec;
 import dev.tidemark.tree.TreeEntry;
 
 /** One result of an {@link IndexQuery}. It is immutable, and belongs to no transaction. */

@@ -2,9 +2,11 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
-import dev.tidemark.objects.StoredCollection.MapDescriptor;
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.MapDescriptor;
+import dev.tidemark.objects.index.StoredCollection.State;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,13 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.schema.TypeIdentity;
+import dev.tidemark.objects.value.Decoded;
+import dev.tidemark.objects.value.Membership;
+import dev.tidemark.objects.value.ObjectHeader;
+import dev.tidemark.objects.value.TypeFilter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;

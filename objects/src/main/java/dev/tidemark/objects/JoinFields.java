@@ -1,7 +1,12 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.IndexDefinition.Kind;
-import dev.tidemark.objects.IndexDefinition.Projection;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.expression.IndexDefinition.Kind;
+import dev.tidemark.objects.expression.IndexDefinition.Projection;
+import dev.tidemark.objects.expression.KeyExpression;
+import dev.tidemark.objects.expression.KeyLayout;
+import dev.tidemark.objects.expression.KeyOperator;
+import dev.tidemark.objects.value.KeyCodec;
 import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.EntryField.Part;
 import java.util.ArrayList;

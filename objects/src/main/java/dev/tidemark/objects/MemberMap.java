@@ -4,6 +4,7 @@ import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.codec.KeyWriter;
+import dev.tidemark.objects.index.StoredCollection;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;

@@ -1,7 +1,14 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.KeyEvaluator;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
+import dev.tidemark.objects.schema.FieldNames;
+import dev.tidemark.objects.schema.RecordShape;
+import dev.tidemark.objects.schema.TypeIdentity;
+import dev.tidemark.objects.value.Membership;
+import dev.tidemark.objects.value.ObjectHeader;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;

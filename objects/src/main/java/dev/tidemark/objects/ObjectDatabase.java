@@ -4,6 +4,8 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.objects.value.DecodedCache;
+import dev.tidemark.objects.value.TypeFilter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.value.TypeFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

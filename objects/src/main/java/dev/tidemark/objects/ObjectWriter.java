@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.value.Membership;
 import dev.tidemark.protocol.ObjectKind;
 import org.jspecify.annotations.Nullable;
 

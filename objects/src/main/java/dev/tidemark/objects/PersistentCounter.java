@@ -2,6 +2,8 @@ package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
+import dev.tidemark.objects.value.Decoded;
+import dev.tidemark.objects.value.DecodedCache;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.TreeEntry;
 import java.math.BigInteger;

@@ -1,5 +1,7 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.value.EntryValueCodec;
+import dev.tidemark.objects.value.HandleCodec;
 import dev.tidemark.tree.NodeLimits;
 import java.util.Collection;
 import java.util.Map;

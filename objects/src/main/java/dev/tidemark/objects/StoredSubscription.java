@@ -1,6 +1,7 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.objects.schema.TypeIdentity;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;

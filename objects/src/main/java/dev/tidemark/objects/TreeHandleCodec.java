@@ -1,6 +1,15 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.objects.schema.FieldNames;
+import dev.tidemark.objects.schema.TypeIdentity;
+import dev.tidemark.objects.value.Codecs;
+import dev.tidemark.objects.value.Decoder;
+import dev.tidemark.objects.value.Encoder;
+import dev.tidemark.objects.value.EntryValueCodec;
+import dev.tidemark.objects.value.KeyCodec;
+import dev.tidemark.objects.value.ValueCodec;
+import dev.tidemark.objects.value.ValueKinds;
 import java.lang.reflect.Type;
 import tools.jackson.core.JsonToken;
 

@@ -1,5 +1,7 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.value.RetainedFields;
+
 /**
  * The stored fields of one record instance that its Java type lacks, because another code version
  * wrote them. They follow the decoded instance wherever the application stores it.

@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.text.TokenizedText;
 import java.util.Iterator;
 
 /**

@@ -13,6 +13,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.objects.BulkFixture.Story;
+import dev.tidemark.objects.index.StoredCollection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

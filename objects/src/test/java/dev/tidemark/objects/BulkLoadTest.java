@@ -10,7 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.BulkFixture.Story;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.util.UUID;

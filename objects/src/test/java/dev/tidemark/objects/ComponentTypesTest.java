@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.codec.InstantText;
+import dev.tidemark.objects.value.KeyCodec;
 import java.net.URI;
 import java.time.Instant;
 import java.time.LocalDateTime;

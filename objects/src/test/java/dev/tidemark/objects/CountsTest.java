@@ -3,7 +3,8 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap;
 import dev.tidemark.objects.query.CountMap.KeyCount;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.IndexFixture.Post;
+import dev.tidemark.objects.value.KeyCodec;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.objects.value.KeyCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

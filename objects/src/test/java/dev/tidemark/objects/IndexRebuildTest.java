@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.objects.IndexDefinition.Projection;
 import dev.tidemark.objects.IndexFixture.Post;
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.IndexDefinition;
+import dev.tidemark.objects.expression.IndexDefinition.Projection;
+import dev.tidemark.objects.expression.KeyExpression;
+import dev.tidemark.objects.expression.KeyOperator;
+import dev.tidemark.objects.index.StoredCollection;
+import dev.tidemark.objects.index.StoredCollection.State;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;

@@ -3,6 +3,8 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.objects.schema.RecordShape;
+import dev.tidemark.objects.value.KeyCodec;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;

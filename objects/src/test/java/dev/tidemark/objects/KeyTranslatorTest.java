@@ -3,8 +3,12 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.objects.StoredCollection.State;
-import dev.tidemark.objects.StoredCollection.StoredIndex;
+import dev.tidemark.objects.expression.KeyEvaluator;
+import dev.tidemark.objects.expression.StoredFields;
+import dev.tidemark.objects.index.MemberEntries;
+import dev.tidemark.objects.index.StoredCollection.State;
+import dev.tidemark.objects.index.StoredCollection.StoredIndex;
+import dev.tidemark.objects.text.CaseMapping;
 import java.net.URI;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -10,6 +10,8 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.objects.value.EntryValueCodec;
+import dev.tidemark.objects.value.KeyCodec;
 import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.NodeCodec;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.objects.value.Decoded;
+import dev.tidemark.objects.value.DecodedCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.codec.Encoded;
+import dev.tidemark.objects.schema.TypeIdentity;
+import dev.tidemark.objects.value.Decoded;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;

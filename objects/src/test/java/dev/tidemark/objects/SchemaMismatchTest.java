@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.objects.value.EntryValueCodec;
+import dev.tidemark.objects.value.KeyCodec;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;

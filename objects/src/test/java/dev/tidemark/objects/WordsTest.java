@@ -8,6 +8,8 @@ import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
 import dev.tidemark.objects.codec.KeyWriter;
+import dev.tidemark.objects.text.TokenizedText;
+import dev.tidemark.objects.text.UnicodeWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

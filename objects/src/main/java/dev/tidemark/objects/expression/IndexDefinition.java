@@ -1,0 +1,107 @@
+package dev.tidemark.objects.expression;
+
+import dev.tidemark.objects.StoredType;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that decides the entries of an index. The collection stores it, and every writer and
+ * command computes the entries from it alone.
+ *
+ * @param key a list of keys if the index is multi-valued
+ */
+@StoredType(name = "tidemark.IndexDefinition")
+public record IndexDefinition(
+    Kind kind, Projection key, Optional<Projection> order, Optional<Projection> included) {
+  public enum Kind {
+    UNIQUE,
+    NON_UNIQUE,
+    MULTI_VALUED
+  }
+
+  /** A value that is computed from a member, with the name of its {@link KeyLayout}. */
+  @StoredType(name = "tidemark.Projection")
+  public record Projection(String layout, KeyExpression expression) {
+    public KeyLayout getKeyLayout() {
+      return KeyLayout.getInstance(layout);
+    }
+
+    boolean matchesDeclaration(Projection declared) {
+      return layout.equals(declared.layout) && expression.matchesDeclaration(declared.expression);
+    }
+
+    Projection withCurrentTokenizer() {
+      return new Projection(layout, expression.withCurrentTokenizer());
+    }
+
+    @Override
+    public String toString() {
+      return layout + ": " + expression;
+    }
+  }
+
+  /** Returns the stored names of all fields that it reads, at any depth. */
+  public Set<String> collectFieldNames() {
+    return streamExpressions()
+        .flatMap(KeyExpression::streamNodes)
+        .filter(node -> node.operator() == KeyOperator.FIELD)
+        .flatMap(field -> field.arguments().stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the elements of a key if counts have a counter for each key, and otherwise null. */
+  public @Nullable String findCountedKeyTypes() {
+    return kind == Kind.UNIQUE ? null : key.getKeyLayout().elementTypes;
+  }
+
+  /** Returns whether a key may be a word's, which keeps only the start of a long word. */
+  public boolean hasWordKeys() {
+    return key.expression().streamNodes().anyMatch(KeyExpression::usesTokenizer);
+  }
+
+  /** See {@link KeyExpression#matchesDeclaration}. It ignores the version of the tokenizer. */
+  public boolean matchesDeclaration(IndexDefinition declared) {
+    IndexDefinition current = withCurrentTokenizer();
+    return kind == declared.kind
+        && current.key.matchesDeclaration(declared.key)
+        && matchesProjection(current.order, declared.order)
+        && matchesProjection(current.included, declared.included);
+  }
+
+  public IndexDefinition withCurrentTokenizer() {
+    return new IndexDefinition(
+        kind,
+        key.withCurrentTokenizer(),
+        order.map(Projection::withCurrentTokenizer),
+        included.map(Projection::withCurrentTokenizer));
+  }
+
+  /**
+   * Returns whether it splits words with another {@code TokenizedText.VERSION} than this process.
+   */
+  public boolean hasOtherTokenizer() {
+    return !equals(withCurrentTokenizer());
+  }
+
+  @Override
+  public String toString() {
+    return "%s(%s)".formatted(kind, key)
+        + order.map(projection -> " orderedBy(" + projection + ")").orElse("")
+        + included.map(projection -> " including(" + projection + ")").orElse("");
+  }
+
+  private Stream<KeyExpression> streamExpressions() {
+    return Stream.of(Optional.of(key), order, included)
+        .flatMap(Optional::stream)
+        .map(Projection::expression);
+  }
+
+  private static boolean matchesProjection(
+      Optional<Projection> stored, Optional<Projection> declared) {
+    return stored.isPresent() == declared.isPresent()
+        && (stored.isEmpty() || stored.get().matchesDeclaration(declared.orElseThrow()));
+  }
+}
