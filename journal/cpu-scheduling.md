@@ -86,7 +86,7 @@ So there are 16, which should halve each loop's utilization. **Whether that rest
 - **A server that stops polling near the limit**, with short slices for its loops. It saves two cores, and had the best step in two comparisons on ZGC, but showed no gain on Shenandoah. Polling helps at low load, so it needs a rule for the switch.
 - **Three servers sometimes stay congested for seconds**, from 8x on, and did so before these changes. Other steps had 4.8 / 28 and 11 / 35 at 8x. In a congested one, thousands of transactions reserve, the median vote waits over 200 ms
   at the primary, and the estimated apply backlog reaches its limit of 50 ms, while 11 to 13 CPUs are idle. The median entry still takes under 2 ms, and the queue before the log 12 ms. So most of the wait is for admission or locks. Once the primary changed.
-  The cause was not found: an overload on four cores showed no costly step in the commit loop.
+  [The cause](early-votes.md) was found later.
 - **Installing a merge** copies up to 6 MiB twice on the apply thread of a standalone server.
 
 ## Beside CPU-bound processes

@@ -13,6 +13,7 @@ import dev.tidemark.protocol.Message.OidBlock;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.tree.KeyInterval;
@@ -95,6 +96,48 @@ class MapVoteTest {
     server.startNextTerm();
     assertThat(client.call(lateNeighbor)).isInstanceOf(Conflict.class);
     assertThat(client.call(distant)).isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voteAheadOfThePrimaryExcludesNoMapWriter(boolean appliedDuringDelivery) {
+    createMap();
+    Write heldWrite = createWrite(changes -> putKeys(changes, 1, 2), Write.BLIND);
+    assertThat(client.call(client.createVote(false, 0, new long[0], heldWrite)))
+        .isInstanceOf(Voted.class);
+    server.setCommitting(false);
+    long firstRequest = client.submit(createVote(changes -> putKeys(changes, 2, 3)));
+    long snapshotTid = getNextTid();
+    ScriptedServer.Client standby = server.connectStandby();
+
+    long earlyRequest = standby.deliver(createCheckingVote(snapshotTid));
+    if (!appliedDuringDelivery) {
+      server.runDueTasks();
+      assertThat(standby.getReply(earlyRequest)).isNull();
+    }
+    server.setCommitting(true);
+
+    assertThat(client.getReply(firstRequest)).isEqualTo(new Saved(snapshotTid));
+    assertThat(standby.getReply(earlyRequest)).isInstanceOf(Saved.class);
+    assertThat(client.call(createVote(changes -> putKeys(changes, 4, 5))))
+        .isInstanceOf(Saved.class);
+    server.checkCommitMemory();
+  }
+
+  @Test
+  void voteAheadOfThePrimaryIsRefusedForAnUnassignedTidOrAtTheEndOfTheTerm() {
+    createMap();
+    server.setCommitting(false);
+    client.submit(createVote(changes -> putKeys(changes, 2, 3)));
+    ScriptedServer.Client standby = server.connectStandby();
+    long earlyRequest = standby.submit(createCheckingVote(getNextTid()));
+
+    assertThat(standby.call(createCheckingVote(getNextTid() + 1)))
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    server.startNextTerm();
+    assertThat(((Refused) standby.getReply(earlyRequest)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    server.checkCommitMemory();
   }
 
   @Test
@@ -250,6 +293,20 @@ class MapVoteTest {
 
   private Vote createVote(Consumer<MapChanges> body) {
     return client.createCommit(createWrite(body, Write.BLIND));
+  }
+
+  private long getNextTid() {
+    return server.core.getState().getTidResidue().alignTid(client.watermark + 1);
+  }
+
+  /** Like a typed write, it checks an object besides writing a key. */
+  private Vote createCheckingVote(long snapshotTid) {
+    long watermark = client.watermark;
+    client.watermark = snapshotTid;
+    Write write = createWrite(changes -> putKeys(changes, 3, 4), Write.BLIND);
+    Vote vote = client.createVote(true, 0, new long[] {99_999}, write);
+    client.watermark = watermark;
+    return vote;
   }
 
   private static Write createWrite(Consumer<MapChanges> body, long readTid) {

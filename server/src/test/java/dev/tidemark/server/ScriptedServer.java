@@ -203,7 +203,14 @@ final class ScriptedServer {
   }
 
   void submitBarrier(Message.Barrier barrier) {
-    new Client(new Message.ControlHello("standby", null), Role.SERVER).submit(barrier);
+    connectStandby().submit(barrier);
+  }
+
+  /** Connects like a standby, which forwards votes with any snapshot and gets no invalidations. */
+  Client connectStandby() {
+    Client standby = new Client(new Message.ControlHello("standby", null), Role.SERVER);
+    standby.watermark = Long.MAX_VALUE;
+    return standby;
   }
 
   void runDueTasks() {

@@ -206,7 +206,8 @@ final class Admission implements AdmissionQueue.Listener {
 
   @Override
   public void onAdmitted() {
-    ReceivedRequest admitted = Objects.requireNonNull(request);
+    ReceivedRequest admitted = decodeIfSmall(Objects.requireNonNull(request));
+    request = admitted;
     DecodedRequest small = admitted.decoded();
     if (small != null) {
       locks = small.locks();
@@ -235,7 +236,17 @@ final class Admission implements AdmissionQueue.Listener {
     queue.admitRequests();
   }
 
-  /** Runs on another thread. A small request gets here if it arrived before the election. */
+  /** A small request is not decoded yet if it has arrived before the election or its snapshot. */
+  private ReceivedRequest decodeIfSmall(ReceivedRequest admitted) {
+    if (admitted.decoded() != null || admitted.encoded() != null || locks != null) {
+      return admitted;
+    }
+    long chargedBytes = CommitCost.computeHeapBytes(admitted.size(), List.of());
+    return Objects.requireNonNullElse(
+        admitted.tryDecode(context, flow.clientId(), chargedBytes), admitted);
+  }
+
+  /** Runs on another thread. A small request gets here if the spool has no room to decode it. */
   private Decoding decodeRequest(
       ReceivedRequest admitted, boolean storesLocks, FlowKey admittedFlow) {
     SpoolBuffer encoded = admitted.encoded();

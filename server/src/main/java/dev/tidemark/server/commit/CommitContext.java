@@ -38,6 +38,10 @@ public record CommitContext(
     return Math.max(0, freeBytes - settings.minFreeBytes());
   }
 
+  boolean hasApplied(long tid) {
+    return tid <= state.get().getLastTid();
+  }
+
   /** Counts a refusal by the spool. One member's full disk does not stop commits through others. */
   Refused createSpoolRefusal(SpoolException cause) {
     counters.overloadRefusals.increment();

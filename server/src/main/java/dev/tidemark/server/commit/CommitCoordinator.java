@@ -168,6 +168,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   void onEntryApplied(Entry entry, long[] results, ApplyProgress progress) {
     proposer.onEntryApplied(entry, results, progress);
+    votes.resumeEarlyVotes();
   }
 
   /** Takes the report of any member. */

@@ -174,6 +174,10 @@ final class Proposer {
     return commits;
   }
 
+  long getLastAssignedTid() {
+    return lastAssignedTid;
+  }
+
   void recordProgress(ApplyProgress progress) {
     commits.recordProgress(progress, scheduler.getNanos());
     if (hasWaitingCommit()) {

@@ -2,8 +2,11 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.RequestSize;
+import dev.tidemark.server.commit.spool.Spool;
 import dev.tidemark.server.commit.spool.SpoolBuffer;
+import dev.tidemark.server.commit.validation.CommitCost;
 import dev.tidemark.server.commit.validation.DecodedRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,38 @@ record ReceivedRequest(
   /** Wraps a request that is not in the spool: one of a fixed size, or the primary's own. */
   static ReceivedRequest createUncharged(PrimaryRequest message, @Nullable DecodedRequest decoded) {
     return new ReceivedRequest(message, RequestSize.measure(message), null, decoded, () -> {});
+  }
+
+  /**
+   * Checks a small request, and returns the one that replaces it, or null if the spool is full. The
+   * server must have applied a vote's snapshot.
+   *
+   * @param chargedBytes the heap that this request has in the spool
+   */
+  @Nullable ReceivedRequest tryDecode(CommitContext context, long ownerId, long chargedBytes) {
+    DecodedRequest result = DecodedRequest.decode(header, size, context.validation());
+    long heapBytes =
+        result.locks() == null
+            ? CommitCost.computeHeapBytes(size, List.of())
+            : result.heapBytes() + result.locks().estimateTableBytes();
+    return tryCharge(context.spool(), ownerId, heapBytes - chargedBytes, result);
+  }
+
+  /** Returns a replacement that has {@code addedBytes} more of heap, or null if they do not fit. */
+  @Nullable ReceivedRequest tryCharge(
+      Spool spool, long ownerId, long addedBytes, @Nullable DecodedRequest result) {
+    if (!spool.tryChargeHeap(ownerId, addedBytes)) {
+      return null;
+    }
+    return new ReceivedRequest(
+        header,
+        size,
+        null,
+        result,
+        () -> {
+          spool.releaseHeap(ownerId, addedBytes);
+          releaser.run();
+        });
   }
 
   void release() {

@@ -15,7 +15,6 @@ import dev.tidemark.server.commit.spool.SpoolBuffer;
 import dev.tidemark.server.commit.spool.SpoolException;
 import dev.tidemark.server.commit.spool.SpoolWriter;
 import dev.tidemark.server.commit.validation.CommitCost;
-import dev.tidemark.server.commit.validation.DecodedRequest;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -99,16 +98,11 @@ final class RequestReceiver {
     if (heapBytes > MAX_DECODED_BYTES) {
       return null;
     }
-    DecodedRequest decoded =
-        decodes ? DecodedRequest.decode(message, size, context.validation()) : null;
-    long chargedBytes =
-        decoded == null || decoded.locks() == null
-            ? heapBytes
-            : decoded.heapBytes() + decoded.locks().estimateTableBytes();
-    return spool.tryChargeHeap(ownerId, chargedBytes)
-        ? new ReceivedRequest(
-            message, size, null, decoded, () -> spool.releaseHeap(ownerId, chargedBytes))
-        : null;
+    ReceivedRequest request = new ReceivedRequest(message, size, null, null, () -> {});
+    boolean isEarly = message instanceof Vote vote && !context.hasApplied(vote.snapshotTid());
+    return decodes && !isEarly
+        ? request.tryDecode(context, ownerId, 0)
+        : request.tryCharge(spool, ownerId, heapBytes, null);
   }
 
   private void spoolMessage(byte[] encoded, long ownerId, Listener listener) {

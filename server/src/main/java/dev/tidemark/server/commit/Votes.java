@@ -22,11 +22,14 @@ import dev.tidemark.server.commit.validation.Footprint;
 import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.server.state.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A commit keeps its locks until it is applied. A validation therefore always finds the real
  * current TIDs of its objects in the store, however many commits are in flight. Its {@link
  * Admission} is suspended while it waits for locks or for its finish.
+ *
+ * <p>A standby can apply an entry before the primary does. A vote with such a snapshot is admitted
+ * only once the primary has applied it too, because its locks depend on the stored objects' kinds.
  */
 final class Votes {
   private final Map<CommitId, PendingCommit> commits = new LinkedHashMap<>();
@@ -60,6 +66,12 @@ final class Votes {
 
   /** For each client, how many of its votes have long waited for locks that change hands. */
   private final Long2IntOpenHashMap delayedVoteCounts = new Long2IntOpenHashMap();
+
+  /** The votes whose snapshots the primary has not applied yet. */
+  private final NavigableSet<PendingCommit> earlyVotes =
+      new TreeSet<>(
+          Comparator.<PendingCommit>comparingLong(commit -> commit.header.snapshotTid())
+              .thenComparingLong(commit -> commit.sequence));
 
   private long voteCount;
 
@@ -107,9 +119,23 @@ final class Votes {
     if (reservations.isGranted(vote.reservationId())) {
       commit.admission.markLockHolder();
     }
-    commit.admission.resume();
+    if (context.hasApplied(vote.snapshotTid())) {
+      commit.admission.resume();
+    } else if (vote.snapshotTid() <= proposer.getLastAssignedTid()) {
+      earlyVotes.add(commit);
+    } else {
+      // A successor of this primary has assigned that TID.
+      commit.end(CommitCoordinator.DEPOSED);
+    }
     if (commit.isUndecided()) {
       scheduleWaitExpiry(vote.commitId(), commit.sequence, waitTimeoutNanos);
+    }
+  }
+
+  /** Admits the votes that have waited for their snapshots. Call it after each applied entry. */
+  void resumeEarlyVotes() {
+    while (!earlyVotes.isEmpty() && context.hasApplied(earlyVotes.first().header.snapshotTid())) {
+      earlyVotes.removeFirst().admission.resume();
     }
   }
 
@@ -154,6 +180,7 @@ final class Votes {
       commit.admission.release();
     }
     commits.clear();
+    earlyVotes.clear();
   }
 
   /** Returns a test of whether all votes that are open now have ended. */
@@ -172,7 +199,7 @@ final class Votes {
   }
 
   private enum Stage {
-    /** Waits for its admission or for the handover of a map, and is not in the lock table. */
+    /** Waits for its snapshot, its admission or a map's handover, outside the lock table. */
     QUEUED,
     LOCKING,
     /** Has its locks, and waits for heap. */
@@ -533,6 +560,7 @@ final class Votes {
       stage = Stage.ENDED;
       setDelayed(false);
       commits.remove(header.commitId());
+      earlyVotes.remove(this);
       charge.release();
       conflictIndex.getRecentKeys().unpin(keyPin);
       if (lockRequest != null) {

@@ -3,7 +3,6 @@ package dev.tidemark.server.commit.validation;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Message.Vote;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
@@ -13,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /**
  * What a vote writes and depends on, in the units in which {@link ConflictIndex} works.
@@ -121,6 +119,7 @@ public record Footprint(
     return sharedOids;
   }
 
+  /** The store must have reached the snapshot, or it cannot tell which objects are nodes. */
   public LockSet createLocks(ValidationContext context) {
     long[] writtenOids = new long[objectWrites.size()];
     Arrays.setAll(writtenOids, index -> objectWrites.get(index).oid());
@@ -131,15 +130,9 @@ public record Footprint(
             deletedOids,
             vote.addedReferences(),
             maps);
-    if (vote.checkedOids().length == 0) {
-      return locks;
-    }
-    // A store that is behind the snapshot cannot tell yet which objects are nodes.
-    LongFunction<ObjectKind> currentKinds =
-        vote.snapshotTid() > context.state().get().getLastTid()
-            ? _ -> ObjectKind.NODE
-            : context.store()::getCurrentKind;
-    return locks.withNodeLocks(vote.checkedOids(), currentKinds);
+    return vote.checkedOids().length == 0
+        ? locks
+        : locks.withNodeLocks(vote.checkedOids(), context.store()::getCurrentKind);
   }
 
   boolean deletesObject(long oid) {

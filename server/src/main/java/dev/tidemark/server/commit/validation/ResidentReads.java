@@ -42,9 +42,7 @@ final class ResidentReads {
       operationCount += map.isRunMap() ? 0 : map.keyIds().length;
     }
     long publishedTid = context.state().get().getLastTid();
-    if (readCount > MAX_READS
-        || operationCount > MAX_OPERATIONS
-        || publishedTid < vote.snapshotTid()) {
+    if (readCount > MAX_READS || operationCount > MAX_OPERATIONS) {
       return false;
     }
     NodeCachingStore store = context.store();

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.validation;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.MapKey;
@@ -53,11 +54,11 @@ final class VoteValidation {
       RecentKeys recentKeys,
       ReplicatedState state) {
     Vote vote = footprint.vote();
-    // This primary is deposed, or for a moment behind the standby that served the client.
-    if (vote.snapshotTid() > state.getLastTid()) {
-      return new Refused(
-          ErrorCode.UNAVAILABLE, "The primary has not applied TID " + vote.snapshotTid());
-    }
+    Invariant.check(
+        vote.snapshotTid() <= state.getLastTid(),
+        "a vote is validated after its snapshot is applied",
+        vote.snapshotTid(),
+        state.getLastTid());
     Refused tooOld = state.findSnapshotError(vote.snapshotTid());
     Refused refusal = tooOld != null ? tooOld : ImportGuard.findRefusal(vote, store, state);
     refusal = refusal != null ? refusal : NodeMirrorGuard.findRefusal(footprint, store);
