@@ -3,6 +3,7 @@ package dev.tidemark.testkit.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
@@ -15,6 +16,7 @@ import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Version;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -32,6 +34,9 @@ import java.util.stream.LongStream;
  */
 final class UndoTransaction {
   private static final int CANDIDATE_COUNT = 12;
+
+  /** The documented history that a primary keeps while its disk is nearly full. */
+  private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
 
   private final Simulator simulator;
   private final ClientCore core;
@@ -195,7 +200,19 @@ final class UndoTransaction {
     Snapshot past = core.openSnapshot(new SnapshotPoint(transaction.getPoint().generation(), tid));
     return completedFuture(past)
         .thenCompose(read)
-        .whenCompleteAsync((_, _) -> past.close(), thread);
+        .whenCompleteAsync((_, _) -> past.close(), thread)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    CheckedClient.unwrapFailure(failure) instanceof SnapshotTooOldException
+                            && mayDiskPressureExpire(tid)
+                        ? new CancellationException("a full disk has shortened the history")
+                        : failure));
+  }
+
+  private boolean mayDiskPressureExpire(long tid) {
+    return simulator.scenario.mayFillMajority()
+        && tid < attempt.history.findLastTidBefore(simulator.getNanos() - MIN_RETENTION.toNanos());
   }
 
   private static <T> CompletableFuture<?> runInOrder(

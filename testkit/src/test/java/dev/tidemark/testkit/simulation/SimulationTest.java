@@ -100,6 +100,12 @@ class SimulationTest {
     assertThat(result.coverage().get(Coverage.SICK_SERVER)).isPositive();
   }
 
+  /** Bug 610. Any change of the messages may move this seed off that situation. */
+  @Test
+  void undoMayFailAfterAFullDiskHasShortenedTheHistory() {
+    assertThat(Simulation.run(4112137, null).violation()).isNull();
+  }
+
   @Test
   void plantedDeadlockIsFound() {
     Optional<AssertionError> violation =
