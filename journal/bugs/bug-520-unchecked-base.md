@@ -19,4 +19,7 @@ The period is 7 days, as for the servers' scrubber, and 30 on S3, which charges 
 
 **Test.** `BackupLifecycleTest.dailyRunsReadEveryFileWithinAWeekWhileTheBackupGrows` and `runAfterAWeekFindsDamageBeyondItsSample`.
 
-**Later.** Even a weekly check let a run exit with 0 on a backup that cannot be restored, which release 0.3 promised not to do. A run without `--follow` reads every file again. Only `--follow` samples.
+**Later.** Even a weekly check let a run exit with 0 on a backup that cannot be restored, which release 0.3 promised not to do. A run without `--follow` reads every file again.
+`--follow` does so after its start, on the checker's thread, so the commits do not wait; on S3 it had taken up to 30 days to find what 0.3 found before its first increment. Each start therefore downloads
+the whole backup once. An outage of the store beyond `--s3-timeout` restarts that pass. The backup's age is reported meanwhile, or every restart would raise an alert for hours.
+Tests: `singleRunFindsDamageBeyondTheSample` and `followingRunReadsEveryFileAfterItsStart`.

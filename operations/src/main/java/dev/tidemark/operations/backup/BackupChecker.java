@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds damage in a backup without reading all of it. Each check compares the presence and size of
- * every file, and the checksums of a sample that continues at the {@link CheckPosition}.
+ * Finds damage in a backup. Each check compares the presence and size of every file, and the
+ * checksums of all files or of a sample that continues at the {@link CheckPosition}.
  */
 final class BackupChecker implements AutoCloseable {
   static final long SAMPLE_BYTES = 256 << 20;
@@ -44,6 +44,7 @@ final class BackupChecker implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("tidemark-backup-checker").daemon().unstarted(this::repeatChecks);
   private volatile @Nullable RuntimeException failure;
+  private volatile boolean hasReadAllFiles;
 
   BackupChecker(ManifestWriter writer) {
     this.writer = writer;
@@ -99,6 +100,9 @@ final class BackupChecker implements AutoCloseable {
           throw damage;
         }
       }
+      if (sample.files().size() == files.size()) {
+        hasReadAllFiles = true;
+      }
       if (!sample.files().isEmpty()) {
         writer.setCheckPosition(sample.end());
       }
@@ -138,7 +142,10 @@ final class BackupChecker implements AutoCloseable {
     return writer.getManifest().listFiles(repository);
   }
 
-  /** Repeats the check on a thread of its own, for a following backup. */
+  /**
+   * Repeats the check on a thread of its own, for a following backup. That thread first reads all
+   * files, unless an earlier check has.
+   */
   void startChecks() {
     thread.start();
   }
@@ -154,7 +161,8 @@ final class BackupChecker implements AutoCloseable {
   private void repeatChecks() {
     Duration minInterval = repository.getStorage().isRemote() ? MAX_INTERVAL : MIN_LOCAL_INTERVAL;
     try {
-      for (Duration interval = MIN_LOCAL_INTERVAL; failure == null; ) {
+      Duration interval = hasReadAllFiles ? MIN_LOCAL_INTERVAL : Duration.ZERO;
+      while (failure == null) {
         Thread.sleep(interval);
         long startNanos = System.nanoTime();
         Duration readTime = Duration.ofSeconds(runBackgroundCheck()).dividedBy(BYTES_PER_SECOND);
@@ -169,7 +177,7 @@ final class BackupChecker implements AutoCloseable {
 
   private long runBackgroundCheck() {
     try {
-      return checkDueFiles(SAMPLE_BYTES, Instant.now());
+      return checkDueFiles(hasReadAllFiles ? SAMPLE_BYTES : Long.MAX_VALUE, Instant.now());
     } catch (IOException unreadable) {
       failure = new UncheckedIOException(unreadable);
     } catch (RuntimeException found) {

@@ -63,7 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "With --follow, first compare all checksums, as every other run does.")
+      description = "With --follow, compare all checksums before adding commits, not meanwhile.")
   private boolean verify;
 
   @Override
@@ -82,12 +82,11 @@ public final class BackupCommand implements Callable<Integer> {
         ManifestWriter manifestWriter = new ManifestWriter(repository);
         BackupWriter writer =
             new BackupWriter(cluster, connection.getServers(), manifestWriter, schedule)) {
-      writer.prepareBackup(
-          verify || !follow ? Long.MAX_VALUE : BackupChecker.SAMPLE_BYTES,
-          /* defersDueFiles= */ follow && !verify);
-      printResult(cluster, repository, writer.updateBackup());
+      writer.prepareBackup(/* readsAllFiles= */ verify || !follow);
       if (follow) {
-        writer.followCluster();
+        writer.followCluster(manifest -> printResult(cluster, repository, manifest));
+      } else {
+        printResult(cluster, repository, writer.updateBackup());
       }
     }
     return ExitCode.SUCCESS.getCode();

@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ final class BackupWriter implements AutoCloseable {
   static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
   /** Each attempt makes a server take a checkpoint and end its segments. */
-  private static final Duration BASE_RETRY_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration MAX_BASE_RETRY_INTERVAL = Duration.ofSeconds(30);
 
   /**
    * When bases are added and deleted.
@@ -44,6 +46,8 @@ final class BackupWriter implements AutoCloseable {
   private final BackupChecker checker;
   private final SuccessReporter reporter;
   private long nextBaseNanos = System.nanoTime();
+  private Duration baseRetryInterval = FOLLOW_INTERVAL;
+  private boolean hasCompletedUpdate;
 
   BackupWriter(Cluster cluster, List<String> addresses, ManifestWriter writer, Schedule schedule) {
     this.cluster = cluster;
@@ -55,11 +59,12 @@ final class BackupWriter implements AutoCloseable {
   }
 
   /**
-   * Takes over what an earlier run has left, and verifies at least {@code sampleBytes} of it.
+   * Takes over what an earlier run has left, and verifies it.
    *
-   * @param defersDueFiles whether to leave the other due files to {@link #followCluster}
+   * @param readsAllFiles false to read a sample, and leave the other files to {@link
+   *     #followCluster}
    */
-  void prepareBackup(long sampleBytes, boolean defersDueFiles) throws IOException {
+  void prepareBackup(boolean readsAllFiles) throws IOException {
     BackupManifest manifest = writer.findManifest();
     if (manifest == null || manifest.bases().isEmpty()) {
       increments.restartChain();
@@ -70,10 +75,10 @@ final class BackupWriter implements AutoCloseable {
       }
     }
     writer.deleteUnlistedFiles();
-    if (defersDueFiles) {
-      checker.checkFiles(sampleBytes);
+    if (readsAllFiles) {
+      var _ = checker.checkDueFiles(Long.MAX_VALUE, Instant.now());
     } else {
-      var _ = checker.checkDueFiles(sampleBytes, Instant.now());
+      checker.checkFiles(BackupChecker.SAMPLE_BYTES);
     }
   }
 
@@ -89,20 +94,34 @@ final class BackupWriter implements AutoCloseable {
     return writer.getManifest();
   }
 
-  /** Updates the backup until a failure that will not pass by itself. */
-  void followCluster() throws IOException, InterruptedException {
+  /**
+   * Updates the backup until a failure that will not pass by itself.
+   *
+   * @param firstUpdateListener gets the manifest of the first update that can be restored
+   */
+  void followCluster(Consumer<BackupManifest> firstUpdateListener)
+      throws IOException, InterruptedException {
     checker.startChecks();
     while (true) {
+      runIfAvailable(
+          () -> {
+            BackupManifest manifest = updateBackup();
+            if (!hasCompletedUpdate && manifest.canRestore()) {
+              firstUpdateListener.accept(manifest);
+              hasCompletedUpdate = true;
+            }
+          });
       Thread.sleep(FOLLOW_INTERVAL);
-      runIfAvailable(this::updateBackup);
     }
   }
 
   private boolean isBaseDue() {
     List<Base> bases = writer.getManifest().bases();
+    if (System.nanoTime() - nextBaseNanos < 0) {
+      return false;
+    }
     return bases.isEmpty()
         || (schedule.baseInterval() != null
-            && System.nanoTime() - nextBaseNanos >= 0
             && Duration.between(Tids.toInstant(bases.getLast().timeMicros()), Instant.now())
                     .compareTo(schedule.baseInterval())
                 >= 0);
@@ -114,7 +133,9 @@ final class BackupWriter implements AutoCloseable {
       addIncrements();
       writer.deleteUnlistedFiles();
     }
-    nextBaseNanos = System.nanoTime() + BASE_RETRY_INTERVAL.toNanos();
+    nextBaseNanos = System.nanoTime() + baseRetryInterval.toNanos();
+    baseRetryInterval =
+        Collections.min(List.of(baseRetryInterval.multipliedBy(2), MAX_BASE_RETRY_INTERVAL));
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("tidemark-backup-base").daemon().factory());
@@ -126,6 +147,7 @@ final class BackupWriter implements AutoCloseable {
       }
       var _ = Workers.awaitResult(copy);
       nextBaseNanos = System.nanoTime();
+      baseRetryInterval = FOLLOW_INTERVAL;
       checker.checkFiles(0);
     } catch (InterruptedException _) {
       throw new InterruptedIOException();

@@ -5,8 +5,13 @@ import dev.tidemark.base.io.FileTrees;
 import dev.tidemark.operations.Progress;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
 import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.operations.repository.RepositoryOptions;
+import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.config.PrivateFiles;
@@ -21,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +40,9 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class MergeCommand implements Callable<Integer> {
   private static final String STATE_DIRECTORY = "tidemark-merge";
+
+  /** Increments have no commit IDs, and no server reads a base's change log. */
+  private static final CommitId UNKNOWN_COMMIT_ID = new CommitId(0, 0, 0);
 
   record Result(long firstTid, long lastTid) {}
 
@@ -70,8 +79,9 @@ public final class MergeCommand implements Callable<Integer> {
       try (ManifestWriter writer = new ManifestWriter(repository)) {
         writer.deleteUnlistedFiles();
         long lastTid = writer.getManifest().position().tid();
-        if (writer.getManifest().bases().getLast().lastTid() < lastTid) {
-          mergeIncrements(writer);
+        StoredCommit lastCommit = findLastUnmergedCommit(repository, writer.getManifest());
+        if (lastCommit != null) {
+          mergeIncrements(writer, lastCommit);
         }
         if (retention != null) {
           Retention.deleteExpiredFiles(writer, retention, Instant.now());
@@ -84,7 +94,22 @@ public final class MergeCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getCode();
   }
 
-  private void mergeIncrements(ManifestWriter writer) throws IOException {
+  /** Returns null if no commit follows the newest base. */
+  private static @Nullable StoredCommit findLastUnmergedCommit(
+      Repository repository, BackupManifest manifest) throws IOException {
+    long baseTid = manifest.bases().getLast().lastTid();
+    for (Increment increment : manifest.readIncrements(repository, baseTid).reversed()) {
+      AtomicReference<@Nullable StoredCommit> lastCommit = new AtomicReference<>();
+      increment.forEachCommit(repository, lastCommit::set);
+      StoredCommit commit = lastCommit.get();
+      if (commit != null && commit.tid() > baseTid) {
+        return commit;
+      }
+    }
+    return null;
+  }
+
+  private void mergeIncrements(ManifestWriter writer, StoredCommit lastCommit) throws IOException {
     Repository repository = writer.getRepository();
     BackupManifest manifest = writer.getManifest();
     long lastTid = manifest.position().tid();
@@ -99,9 +124,7 @@ public final class MergeCommand implements Callable<Integer> {
           return; // The base is ahead of the increments, and a later replay would skip what was
           // rewound.
         }
-        try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), lastTid)) {
-          changeLog.sync();
-        }
+        writeChangeLog(state, lastCommit, manifest.position());
         Base base =
             new Base(lastTid, lastTid, manifest.updateTimeMicros(), uploadFiles(repository, state));
         writer.updateManifest(present -> present.addBase(base));
@@ -109,6 +132,28 @@ public final class MergeCommand implements Callable<Integer> {
       } finally {
         Disk.SYSTEM.deleteTree(directory);
       }
+    }
+  }
+
+  /** A restore to a time before the next commit needs the time of {@code lastCommit}. */
+  private static void writeChangeLog(
+      StateDirectory state, StoredCommit lastCommit, HistoryPosition end) {
+    long tid = lastCommit.tid();
+    long[] oids = lastCommit.versions().stream().mapToLong(StoredVersion::oid).sorted().toArray();
+    try (ChangeLog changeLog = FileChangeLog.open(state.getChangesDirectory(), tid - 1)) {
+      changeLog.append(
+          tid,
+          UNKNOWN_COMMIT_ID,
+          InvalidationRecords.encodeCommit(tid, oids),
+          CommitRecord.wrapBytes(lastCommit.record()));
+      if (end.tid() > tid) {
+        changeLog.append(
+            end.tid(),
+            null,
+            InvalidationRecords.encodeEpochStart(end.tid(), end.epochId()),
+            CommitRecord.EMPTY);
+      }
+      changeLog.sync();
     }
   }
 

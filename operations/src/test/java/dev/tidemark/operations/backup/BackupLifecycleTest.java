@@ -16,6 +16,9 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +31,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +123,30 @@ class BackupLifecycleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void timeBetweenAMergedBaseAndTheNextCommitSelectsTheBase(boolean endsWithEpochStart) {
+    fixture.runBackup().assertSuccess();
+    fixture.storeText("earlier");
+    Instant earlierTime = Instant.now();
+    long mergedTid = fixture.storeText("merged");
+    if (endsWithEpochStart) {
+      fixture.server.restart();
+    }
+    fixture.runBackup().assertSuccess();
+    fixture.runMerge("--retention=0s").assertSuccess();
+    Instant time = Instant.now();
+    fixture.storeText("later");
+    fixture.runBackup().assertSuccess();
+
+    fixture
+        .runRestore("--to=" + earlierTime)
+        .assertFailure(ExitCode.USAGE, "no commit at or before");
+    fixture.runRestore("--to=" + time).assertSuccess();
+
+    fixture.assertRestoredState(mergedTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void interruptedBaseKeepsItsIntactFiles(boolean damaged) throws Exception {
     fixture.createObjects(6);
     fixture.runBackup().assertSuccess();
@@ -157,20 +188,69 @@ class BackupLifecycleTest {
                     .until(() -> TestBackups.readManifest(backup).position().tid() >= tid.get());
               }
             });
-    ConnectionOptions options = new ConnectionOptions();
-    Commands.createCommandLine(options).parseArgs("--servers", fixture.server.getAddress());
 
-    try (Cluster cluster = new Cluster(options, "backup");
-        Repository repository = new Repository(storage, null);
-        ManifestWriter manifestWriter = new ManifestWriter(repository);
-        BackupWriter writer =
-            new BackupWriter(
-                cluster, List.of(), manifestWriter, new BackupWriter.Schedule(null, null))) {
-      writer.prepareBackup(0, /* defersDueFiles= */ false);
-      writer.updateBackup();
-    }
+    runWriter(storage, /* readsAllFiles= */ true, BackupWriter::updateBackup);
 
     fixture.assertRestores(tid.get());
+  }
+
+  @Test
+  @Timeout(60)
+  void followingBackupOutlastsAFailureOfTheOnlyServerDuringItsFirstBase() {
+    long tid = fixture.createObjects(2);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    BackupStorage storage =
+        interceptWrites(
+            name -> {
+              if (name.endsWith(".segment") && !hasFailed.getAndSet(true)) {
+                fixture.server.setReachable(false);
+                CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS)
+                    .execute(() -> fixture.server.setReachable(true));
+              }
+            });
+
+    assertThatThrownBy(
+            () ->
+                runWriter(
+                    storage,
+                    /* readsAllFiles= */ false,
+                    writer -> writer.followCluster(_ -> Thread.currentThread().interrupt())))
+        .isInstanceOf(InterruptedException.class);
+
+    assertThat(hasFailed).isTrue();
+    fixture.assertRestores(tid);
+  }
+
+  @Test
+  void singleRunFindsDamageBeyondTheSample() throws Exception {
+    createBackupWithDamageBeyondTheSample();
+
+    fixture.runBackup().assertFailure(ExitCode.CORRUPTION, "fails its checksum");
+  }
+
+  /** On remote storage, the second sample in the background would follow after an hour. */
+  @Test
+  @Timeout(60)
+  void followingRunReadsEveryFileAfterItsStart() throws Exception {
+    createBackupWithDamageBeyondTheSample();
+    BackupStorage local = new DirectoryStorage(backup);
+    // It is local at first, which saves the wait for the previous writer's lease.
+    AtomicBoolean isRemote = new AtomicBoolean();
+    BackupStorage storage =
+        createStorageProxy(
+            (_, method, arguments) ->
+                method.getName().equals("isRemote")
+                    ? isRemote.get()
+                    : method.invoke(local, arguments));
+
+    runWriter(
+        storage,
+        /* readsAllFiles= */ false,
+        writer -> {
+          isRemote.set(true);
+          assertThatThrownBy(() -> writer.followCluster(_ -> {}))
+              .hasMessageContaining("fails its checksum");
+        });
   }
 
   @Test
@@ -302,6 +382,64 @@ class BackupLifecycleTest {
     assertThat(removed).isEqualTo(items);
   }
 
+  private void runWriter(BackupStorage storage, boolean readsAllFiles, WriterStep action)
+      throws Exception {
+    ConnectionOptions options = new ConnectionOptions();
+    Commands.createCommandLine(options).parseArgs("--servers", fixture.server.getAddress());
+    try (Cluster cluster = new Cluster(options, "backup");
+        Repository repository = new Repository(storage, null);
+        ManifestWriter manifestWriter = new ManifestWriter(repository);
+        BackupWriter writer =
+            new BackupWriter(
+                cluster, List.of(), manifestWriter, new BackupWriter.Schedule(null, null))) {
+      writer.prepareBackup(readsAllFiles);
+      action.runStep(writer);
+    }
+  }
+
+  private interface WriterStep {
+    void runStep(BackupWriter writer) throws Exception;
+  }
+
+  /** Adds two sparse files of one sample each, and damages a file that is due after both. */
+  private void createBackupWithDamageBeyondTheSample() throws Exception {
+    fixture.runBackup().assertSuccess();
+    CRC32C checksum = new CRC32C();
+    byte[] zeros = new byte[1 << 20];
+    for (long offset = 0; offset < BackupChecker.SAMPLE_BYTES; offset += zeros.length) {
+      checksum.update(zeros);
+    }
+    List<BaseFile> sparseFiles = new ArrayList<>();
+    for (String path : List.of("sparse-1", "sparse-2")) {
+      String name = FileNames.createBaseName(path);
+      try (RandomAccessFile file = new RandomAccessFile(backup.resolve(name).toFile(), "rw")) {
+        file.setLength(BackupChecker.SAMPLE_BYTES);
+      }
+      sparseFiles.add(
+          new BaseFile(
+              path, "", new ArchiveFile(name, BackupChecker.SAMPLE_BYTES, checksum.getValue())));
+    }
+    ArchiveFile damagedFile = TestBackups.listFiles(backup).getFirst();
+    damageFile(damagedFile);
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository)) {
+      CheckPosition start = writer.getCheckPosition();
+      writer.setCheckPosition(
+          start
+              .selectSample(List.of(damagedFile), 1, Duration.ofDays(1), start.timeMicros())
+              .end());
+      Base base = writer.getManifest().getOldestBase();
+      Base extendedBase =
+          new Base(
+              base.firstTid(),
+              base.lastTid(),
+              base.timeMicros(),
+              base.files().addItems(repository, sparseFiles));
+      writer.updateManifest(
+          manifest -> manifest.withBases(List.of(extendedBase), manifest.pendingFiles()));
+    }
+  }
+
   private void damageFile(ArchiveFile file) throws IOException {
     Path path = backup.resolve(file.name());
     byte[] content = Files.readAllBytes(path);
@@ -321,15 +459,26 @@ class BackupLifecycleTest {
   /** Returns the backup's storage, which calls {@code listener} before it writes a file. */
   private BackupStorage interceptWrites(Consumer<String> listener) {
     BackupStorage storage = new DirectoryStorage(backup);
+    return createStorageProxy(
+        (_, method, arguments) -> {
+          if (method.getName().equals("writeFile")) {
+            listener.accept((String) arguments[0]);
+          }
+          return method.invoke(storage, arguments);
+        });
+  }
+
+  private BackupStorage createStorageProxy(InvocationHandler handler) {
     return (BackupStorage)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {BackupStorage.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("writeFile")) {
-                listener.accept((String) arguments[0]);
+            (proxy, method, arguments) -> {
+              try {
+                return handler.invoke(proxy, method, arguments);
+              } catch (InvocationTargetException wrapper) {
+                throw wrapper.getCause();
               }
-              return method.invoke(storage, arguments);
             });
   }
 
