@@ -1,4 +1,4 @@
-# Bug 73: one mistaken map handle does permanent damage (open for maps of 0.3 and older)
+# Bug 73: one mistaken map handle does permanent damage (open for exports of 0.1 and 0.2)
 
 **Found by** an independent model-written test of commits.
 
@@ -35,6 +35,13 @@ after the last upgrade. Without the patch, both runs were clean. Diverged replic
 That leaves a format that is switched on only after the last member of 0.2 is gone, and that excludes such members afterwards. It was not built: it changes consensus and the upgrade, and
 would still miss every existing map and, with this encoding, sizes within one doubling. A separate object for the size needs no switch, but doubles the objects of a counter, and clients of 0.2 would
 not delete it.
+
+**Roots without a size (0.4).** By the proof above, such a root must accept a write with any size. The resulting tree is valid: lookups allow for the largest key, and the next write of a large node splits it.
+Only `checkStructure` called it invalid, because it applied its own handle's size. It now applies the format's limit, as the handover does, unless the root states one.
+Test: `MapHandoverTest.rootWithoutANodeSizeStaysValidAfterAWriteThroughALargerHandle`.
+
+**What remains** is the kind after an import of an export of 0.1 or 0.2. A cached and an uncached map have the same bytes there, and the first write through an uncached handle must be saved for one and
+refused for the other. Letting a later write change the kind would not converge with two handles, and clients would keep cached nodes that are no longer invalidated. The result is a refusal that names the stored kind, and no entry is lost.
 
 **Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
 `UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. For the size,

@@ -111,6 +111,18 @@ class MapHandoverTest {
   }
 
   @Test
+  void rootWithoutANodeSizeStaysValidAfterAWriteThroughALargerHandle() {
+    try (Transaction tx = client.begin()) {
+      MapWriter map = tx.openMap(new MapHandle(rootOid, 4096), NodeCache.NONE);
+      IntStream.range(0, 200).forEach(key -> map.put(TreeEntry.ofKey(KEYS.encode(key).data())));
+      tx.commit();
+    }
+    assertThat(loadNode(rootOid).getSizeBytes()).isGreaterThan(NODE_BYTES);
+
+    assertThat(database.read(set::checkStructure).entryCount()).isEqualTo(200);
+  }
+
+  @Test
   void removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored() {
     MapHandle handle = client.run(tx -> tx.createMap(4096));
     byte[] key = new byte[100];

@@ -10,6 +10,7 @@ import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapChanges;
+import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.PrefixSet;
 import dev.tidemark.tree.SelectionCursor;
 import dev.tidemark.tree.TermSource;
@@ -114,7 +115,8 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
   public void checkStructure(TreeChecker.Visitor visitor) {
     try (var _ = transaction.enterCall()) {
       try {
-        TreeChecker.checkTree(nodes, handle.rootOid(), handle.maxNodeBytes(), visitor);
+        // A root without a stored size accepts writes of any size, so its nodes may have any.
+        TreeChecker.checkTree(nodes, handle.rootOid(), NodeLimits.MAX_NODE_BYTES, visitor);
       } catch (MalformedTreeException e) {
         throw new TidemarkException("In map " + handle.rootOid() + ", " + e.getMessage(), e);
       }
