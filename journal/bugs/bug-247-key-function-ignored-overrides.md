@@ -19,5 +19,6 @@ duplicates of a type that contains a record with its own `equals`. Only declarat
 - The accessor of a component that the constructor assigns is not run. That is right for the same reason: the field has no default.
 - `URI.equals` ignores the case of a host, so `distinct` before `toString` kept one key more than Java. That is refused.
 - Where Java throws a `NullPointerException`, a condition or a concatenation still gives a key. Java has no result to differ from, and the manual says so.
+  A refusal would cover nearly every condition, since any component that is no primitive may be null.
 
-**Tests.** Five of `KeyTranslatorTest`, from `overriddenAccessorAppliesToAnAbsentField` on.
+**Tests.** Seven of `KeyTranslatorTest`, from `overriddenAccessorAppliesToAnAbsentField` on.

@@ -85,6 +85,20 @@ class KeyTranslatorTest {
     }
   }
 
+  @StoredType(name = "Page")
+  record StrippedPage(int number, String title) {
+    StrippedPage {
+      title = title == null ? "a" : title.strip();
+    }
+
+    @Override
+    public String title() {
+      return title == null ? "a" : title;
+    }
+  }
+
+  record Byline(Author author) {}
+
   record LinkList(List<URI> links) {}
 
   record Tag(String id, String label) {
@@ -387,6 +401,26 @@ class KeyTranslatorTest {
   }
 
   @Test
+  void assignedComponentIsIndexedAsItsAccessorReturnsItAndHasNoDefault() {
+    var index =
+        Index.declareUnique("byTitle", StrippedPage.class, String.class, StrippedPage::title);
+    assertThat(computeKeys(index, new StrippedPage(1, " b "))).containsExactly("6200");
+    assertThat(computeKeys(index, new StrippedPage(1, null))).containsExactly("6100");
+    assertThatThrownBy(() -> computeKeys(index, new OldPage(1)))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("title");
+  }
+
+  @Test
+  void nullOnThePathGivesANullOperandWhereJavaThrows() {
+    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name())).isEmpty();
+    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name() + "a"))
+        .containsExactly("6e756c6c6100");
+    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name().equals("") ? "a" : "b"))
+        .containsExactly("6200");
+  }
+
+  @Test
   void removingDuplicatesOfUrisIsRefused() {
     assertThatThrownBy(
             () ->
@@ -423,6 +457,11 @@ class KeyTranslatorTest {
     assertThat(CaseMapping.toLowerCase("ÄᎠB", 7)).isEqualTo("äᎠb");
     assertThat(CaseMapping.toUpperCase("äꭰb", 7)).isEqualTo("ÄꭰB");
     assertThat(CaseMapping.toLowerCase("ÄᎠB", 8)).isEqualTo("äꭰb");
+  }
+
+  private static List<String> computeKeysWithoutAuthor(KeyFunction<Byline, String> function) {
+    return computeKeys(
+        Index.declareUnique("index", Byline.class, String.class, function), new Byline(null));
   }
 
   private static String normalizeText(String text) {
