@@ -45,6 +45,10 @@ before every waiter. The expected failure passed, and none of 4 restarts with 40
 A priority does not displace a holder, so the first case is a new partial commit. Repeating the vote after its timeout might avoid it, and was not
 tried. The second follows from the design: a voter cannot tell a deadlock from a queue. The priority would also change the client and agent protocols.
 
+**Why it stays.** A transaction whose repeated vote waits gets the same replies whether the holder waits for its later vote or is only slow. In the first run it must release that vote, or deadlock; in the
+second, the release causes this bug. The two databases share no lock table that could tell them apart. Only a vote that cannot be lost avoids the choice, and that means logging votes, a change of consensus.
+Without it, a conflict in the first database while its vote is lost gives the same `FinishFailedError`, as it did in 0.2. The error is never retried, and states that nothing was saved.
+
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
 Expected failure: `test_slow_repeated_vote_keeps_the_later_vote`.
 

@@ -208,14 +208,32 @@ final class RunMapTest {
             .boxed()
             .flatMap(each -> listOperations(each, true).stream())
             .toList();
+
+    assertRefusedOrApplied(List.of(operations));
+  }
+
+  @Test
+  @ExpectedFailure(bug = 412, message = "a write whose vote has passed is applied")
+  void smallWritesAreRefusedOrAppliedWhenAllAreVotedBeforeAMergeOfADamagedBlockStarts() {
+    int member = damageFirstRun();
+
+    assertRefusedOrApplied(
+        IntStream.range(member, member + 1000)
+            .mapToObj(each -> listOperations(each, true))
+            .toList());
+  }
+
+  private void assertRefusedOrApplied(List<List<Operation>> writes) {
     try {
-      map.runs.readRequiredObjects(
-          ROOT_OID, map.lastTid, map.createWrite(MapWrite.Action.UPDATE, operations));
+      for (List<Operation> operations : writes) {
+        map.runs.readRequiredObjects(
+            ROOT_OID, map.lastTid, map.createWrite(MapWrite.Action.UPDATE, operations));
+      }
     } catch (DamagedRecordException _) {
       return; // A refusal is correct.
     }
 
-    assertThatCode(() -> map.update(operations))
+    assertThatCode(() -> writes.forEach(map::update))
         .as("a write whose vote has passed is applied")
         .doesNotThrowAnyException();
   }
