@@ -404,8 +404,17 @@ public sealed interface Message {
     }
   }
 
-  /** Restarts a vote's timeout. Answered by {@link Voted} if it is granted, or {@link Refused}. */
-  record RenewVote(CommitId commitId) implements PrimaryRequest {}
+  /**
+   * Restarts a vote's timeout. Answered by {@link Voted} if it is granted, or {@link Refused}.
+   *
+   * @param overdue whether the commit has outlasted its client's {@code unavailableTimeout}, so
+   *     that it is refused if it still queues behind large commits. Tagged
+   */
+  record RenewVote(CommitId commitId, boolean overdue) implements PrimaryRequest {
+    public RenewVote(CommitId commitId) {
+      this(commitId, false);
+    }
+  }
 
   /**
    * Answered by {@link Saved}, {@link Refused} or {@link OutcomeUnknown}. Sent again only after a

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.QueryOutcome;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.RenewVote;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
@@ -112,6 +113,44 @@ class CommitQueueTest {
 
     assertThat(server.store.getCurrentTid(last.vote().writes().getFirst().oid())).isZero();
     assertThat(last.getReply()).isNotInstanceOf(Saved.class);
+  }
+
+  @Test
+  void overdueLargeCommitsAreRefusedUnlessTheyAreBeingLogged() {
+    List<ScriptedServer.Client> clients = Stream.generate(server::connect).limit(4).toList();
+    server.setCommitting(false);
+    // Two fit the heap pool, of which the first is being staged.
+    List<Request> requests = new ArrayList<>();
+    for (ScriptedServer.Client client : clients) {
+      Write write = createObject(requests.size() + 1, 16 * MIB);
+      requests.add(new Request(client, client.createCommit(write)));
+    }
+    requests.forEach(request -> job.call(new RenewVote(request.vote().commitId())));
+    assertThat(requests).allMatch(request -> request.getReply() == null);
+
+    for (Request request : requests.reversed()) {
+      job.call(new RenewVote(request.vote().commitId(), true));
+    }
+
+    assertThat(requests.subList(1, 4))
+        .allMatch(request -> request.hasRefusal(ErrorCode.OVERLOADED));
+    resumeCommits();
+    assertThat(requests.getFirst().getReply()).isInstanceOf(Saved.class);
+    assertThat(LongStream.rangeClosed(2, 4).map(server.store::getCurrentTid)).containsOnly(0L);
+  }
+
+  @Test
+  void overdueCommitsKeepWaitingForLocksAndForTheirOwnClient() {
+    editor.call(new Message.Reserve(7, new long[] {EDITED_OID}));
+    List<Request> requests = new ArrayList<>();
+    requests.add(new Request(job, job.createCommit(createObject(EDITED_OID, 1))));
+    requests.addAll(submitJob());
+
+    requests.forEach(request -> job.call(new RenewVote(request.vote().commitId(), true)));
+    editor.call(Message.Reserve.createRelease(7));
+    resumeCommits();
+
+    assertThat(countSaved(requests)).isEqualTo(requests.size());
   }
 
   @Test

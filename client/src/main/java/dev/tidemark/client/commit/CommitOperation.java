@@ -106,7 +106,7 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
                 : new Finish(commitId, wallMicros),
             this);
     if (voteNeeded) {
-      link.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
+      link.lockWaits.addRequest(requestId, () -> new RenewVote(commitId, isOverdue()), result);
     }
     attempt = new Attempt(link, requestId, fills);
     // An answer that is this late is not coming; the other half is left for the outcome query.
@@ -223,11 +223,15 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
           case SAME_ID -> votedId != null;
           case ANY_ID -> true;
         };
-    if (retryAllowed && session.getNanos() - lastVoteNanos < 0) {
+    if (retryAllowed && !isOverdue()) {
       handleRefusal(refused);
     } else {
       fail(Refusals.toException(refused));
     }
+  }
+
+  private boolean isOverdue() {
+    return session.getNanos() - lastVoteNanos >= 0;
   }
 
   /** A successful vote has promised that there is no conflict, so a finish reports the loss. */

@@ -46,7 +46,8 @@ public final class VoteOperation extends Operation<VoteOperation.Grant>
     if (commitId != null) {
       long requestId =
           servingLink.sendRequest(request.toVote(commitId, false, session.getWallMicros()), this);
-      servingLink.lockWaits.addRequest(requestId, new RenewVote(commitId), result);
+      RenewVote renewal = new RenewVote(commitId);
+      servingLink.lockWaits.addRequest(requestId, () -> renewal, result);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * Renews one connection's unanswered votes and reservations. The primary withdraws a request that
@@ -14,7 +15,8 @@ public final class LockWaits {
   /** A first renewal takes up to two intervals, and a grant needs one in each half timeout. */
   private static final long RENEWAL_INTERVAL_NANOS = Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos() / 8;
 
-  private record Wait(long requestId, Message renewal, Future<?> result, long sendNanos) {}
+  private record Wait(
+      long requestId, Supplier<Message> renewal, Future<?> result, long sendNanos) {}
 
   private final Session session;
   private final Link link;
@@ -28,7 +30,7 @@ public final class LockWaits {
   }
 
   /** Sends {@code renewal} periodically until the request is answered or {@code result} is done. */
-  public void addRequest(long requestId, Message renewal, Future<?> result) {
+  public void addRequest(long requestId, Supplier<Message> renewal, Future<?> result) {
     if (waits.isEmpty()) {
       session.schedule(RENEWAL_INTERVAL_NANOS, this::sendRenewals);
     }
@@ -45,7 +47,7 @@ public final class LockWaits {
     long nowNanos = session.getNanos();
     for (Wait wait : waits) {
       if (nowNanos - wait.sendNanos() >= RENEWAL_INTERVAL_NANOS) {
-        link.sendAndForget(wait.renewal());
+        link.sendAndForget(wait.renewal().get());
       }
     }
     if (!waits.isEmpty()) {

@@ -260,6 +260,24 @@ class CommitTest extends ScriptedSession {
     server.expectNothing();
   }
 
+  @Test
+  void queuedCommitIsMarkedOverdueAtTheUnavailableTimeoutAndEndsOnlyByItsReply() {
+    var commit = writeX().commit();
+    Request<Vote> vote = server.expect(Vote.class);
+    Duration interval = Duration.ofMillis(250);
+    for (int count = 1; count <= UNAVAILABLE_TIMEOUT.dividedBy(interval); count++) {
+      idle(interval);
+      assertThat(server.expect(RenewVote.class).message().overdue())
+          .isEqualTo(interval.multipliedBy(count).equals(UNAVAILABLE_TIMEOUT));
+    }
+    assertThat(commit).isNotDone();
+
+    server.reply(vote, new Refused(ErrorCode.OVERLOADED, "queued"));
+
+    assertThat(getFailure(commit)).isInstanceOf(UnavailableException.class);
+    server.expectNothing();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void voteIsRenewedUntilItIsAnswered(boolean finish) {

@@ -159,7 +159,8 @@ final class MessageDecoder {
       case VOTE -> decodeVote(in);
       case FINISH ->
           new Finish(in.getCommitId(), TaggedFields.read(in).getLong(Tag.CLIENT_MICROS, 0));
-      case RENEW_VOTE -> new RenewVote(in.getCommitId());
+      case RENEW_VOTE ->
+          new RenewVote(in.getCommitId(), TaggedFields.read(in).getLong(Tag.OVERDUE, 0) != 0);
       case ABORT -> new Abort(in.getCommitId());
       case QUERY_OUTCOME -> new QueryOutcome(in.getCommitId());
       case RESERVE ->

@@ -173,7 +173,10 @@ final class MessageEncoder {
         out.putEnum(MessageType.FINISH).putCommitId(m.commitId());
         TaggedFields.putLong(out, Tag.CLIENT_MICROS, m.clientMicros(), 0);
       }
-      case RenewVote m -> out.putEnum(MessageType.RENEW_VOTE).putCommitId(m.commitId());
+      case RenewVote m -> {
+        out.putEnum(MessageType.RENEW_VOTE).putCommitId(m.commitId());
+        TaggedFields.putLong(out, Tag.OVERDUE, m.overdue() ? 1 : 0, 0);
+      }
       case Abort m -> out.putEnum(MessageType.ABORT).putCommitId(m.commitId());
       case QueryOutcome m -> out.putEnum(MessageType.QUERY_OUTCOME).putCommitId(m.commitId());
       case Reserve m -> {

@@ -20,7 +20,8 @@ final class TaggedFields {
     CLAIMED_OID,
     CLIENT_MICROS,
     MAX_FORMAT_LEVEL,
-    WRITER
+    WRITER,
+    OVERDUE
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -148,6 +148,7 @@ public final class SampleMessages {
             "writer"),
         new Finish(commitId, 1),
         new RenewVote(commitId),
+        new RenewVote(commitId, true),
         new Abort(commitId),
         new QueryOutcome(commitId),
         new Reserve(1, 2, oids, oids, oids, List.of(new Write(3, 0, new byte[4])), 5, true),

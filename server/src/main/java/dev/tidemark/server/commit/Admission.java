@@ -110,6 +110,10 @@ final class Admission implements AdmissionQueue.Listener {
     return decoded != null;
   }
 
+  boolean isWaitingForHeap() {
+    return ticket != null && ticket.isWaitingForHeap();
+  }
+
   /** Returns the footprint of an active vote. */
   Footprint getFootprint() {
     return Objects.requireNonNull(Objects.requireNonNull(decoded).footprint());

@@ -141,7 +141,12 @@ final class CommitCoordinator implements PrimaryEndpoint {
   public void submit(ReceivedRequest request, Consumer<PrimaryReply> reply) {
     switch (request.header()) {
       case Vote vote -> votes.vote(vote, request, reply);
-      case RenewVote renewal -> votes.renew(renewal.commitId(), reply);
+      case RenewVote renewal -> {
+        if (renewal.overdue()) {
+          votes.refuseIfQueued(renewal.commitId());
+        }
+        votes.renew(renewal.commitId(), reply);
+      }
       case Finish finish -> votes.finish(finish.commitId(), finish.clientMicros(), reply);
       case Abort abort -> {
         votes.abort(abort.commitId());

@@ -169,6 +169,17 @@ final class Proposer {
     scheduleFlush();
   }
 
+  /**
+   * Removes a large commit that waits while another client's is being staged. If this returns true,
+   * no part of it is logged, and its completion is not called.
+   */
+  boolean withdrawQueuedCommit(FlowKey flow, CommitId commitId) {
+    return staged != null
+        && staged.commit.commitId().clientId() != commitId.clientId()
+        && commits.removeCommit(
+            flow, queued -> queued.isStaged() && queued.commitId().equals(commitId));
+  }
+
   /** Returns the queue of validated commits, whose length limits the admission of further ones. */
   ProposalQueue<?> getProposalQueue() {
     return commits;

@@ -169,6 +169,28 @@ final class Votes {
     }
   }
 
+  /**
+   * Refuses an overdue commit that queues behind large ones, whose number only the spool limits.
+   * One that waits for locks or for its own client's backlog keeps its position.
+   */
+  void refuseIfQueued(CommitId commitId) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit == null) {
+      return;
+    }
+    boolean isQueued =
+        commit.stage == Stage.PROPOSED
+            ? proposer.withdrawQueuedCommit(commit.admission.getFlow(), commitId)
+            : commit.isWaiting() && commit.admission.isWaitingForHeap();
+    if (isQueued) {
+      context.counters().overloadRefusals.increment();
+      commit.end(
+          new Refused(
+              ErrorCode.OVERLOADED,
+              "The commit was queued behind large commits for unavailableTimeout, and not saved"));
+    }
+  }
+
   /** Refuses the open requests. The proposer answers the proposed commits. */
   void close(Refused refusal) {
     handovers.close();

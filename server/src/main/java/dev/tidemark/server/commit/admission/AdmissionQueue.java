@@ -64,6 +64,10 @@ public final class AdmissionQueue {
       return pool.tryShareBound(grant, boundBytes);
     }
 
+    public boolean isWaitingForHeap() {
+      return queued && !flow.isSuspended() && pool.hasWaiter();
+    }
+
     /** Call it when the commit enters the log. */
     public void recordLogged() {
       endPending();
@@ -74,7 +78,7 @@ public final class AdmissionQueue {
     public void release() {
       if (queued) {
         queued = false;
-        queue.removeItem(flow, this);
+        queue.removeItem(flow.key, this::equals);
       }
       pool.release(grant);
       endPending();

@@ -10,9 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -128,12 +130,16 @@ final class FairQueue<T, S> {
     return item.value();
   }
 
-  /** Removes an item that will not be served, unless it has left the queue. */
-  void removeItem(Flow<T, S> flow, T value) {
-    flow.items.stream()
-        .filter(item -> item.value().equals(value))
-        .findFirst()
-        .ifPresent(item -> dropItem(flow, item));
+  /** Removes an item that will not be served. Returns false if it has left the queue. */
+  boolean removeItem(FlowKey key, Predicate<T> selector) {
+    Flow<T, S> flow = flows.get(key);
+    if (flow == null) {
+      return false;
+    }
+    Optional<Item<T>> found =
+        flow.items.stream().filter(item -> selector.test(item.value())).findFirst();
+    found.ifPresent(item -> dropItem(flow, item));
+    return found.isPresent();
   }
 
   /** A suspended flow keeps its items, and has no turns. */

@@ -55,6 +55,10 @@ final class HeapPool {
     return false;
   }
 
+  boolean hasWaiter() {
+    return waiter != null;
+  }
+
   /** Raises a grant to {@code sizeBytes} if that fits now. */
   boolean tryResize(Grant grant, long sizeBytes) {
     long addedBytes = sizeBytes - grant.heldBytes;

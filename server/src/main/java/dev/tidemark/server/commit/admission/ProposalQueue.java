@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Refused;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,11 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
 
   public void addCommit(FlowKey key, T commit, long nowNanos) {
     queue.addItem(key, commit.work(), commit, nowNanos);
+  }
+
+  /** Removes a commit that will not be logged. Returns false if it has left the queue. */
+  public boolean removeCommit(FlowKey key, Predicate<T> selector) {
+    return queue.removeItem(key, selector);
   }
 
   public boolean isEmpty() {
