@@ -42,6 +42,6 @@ final class HeapBuffer extends SpoolBuffer {
 
   @Override
   void freeSpace() {
-    spool.releaseHeap(ownerId, computeHeapBytes(sizeBytes));
+    spool.releaseHeapBuffer(ownerId, computeHeapBytes(sizeBytes));
   }
 }

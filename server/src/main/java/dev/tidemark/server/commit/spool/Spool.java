@@ -27,6 +27,14 @@ public final class Spool {
 
   private static final int MIN_CONGESTED_FILE_COUNT = 64;
 
+  /** A larger request is an upload, for which a file is no sign of congestion. */
+  private static final int MAX_SMALL_FILE_BYTES = 64 << 10;
+
+  /**
+   * Buffers take at most this fraction of the heap's part, and leave the rest to small requests.
+   */
+  private static final int BUFFER_SHARE_DIVISOR = 4;
+
   /** What a request in a file retains in the heap. */
   private static final int HEAP_BYTES_PER_FILE = 4096;
 
@@ -52,6 +60,8 @@ public final class Spool {
   private final SharedLimit fileCount = new SharedLimit();
   private final Set<FileBuffer> unclosedFiles = new LinkedHashSet<>();
   private final Executor diskExecutor;
+  private long heapBufferBytes;
+  private int smallFileCount;
   private long unwrittenBytes;
   private long waitingFileBytes;
   private int waitingFileCount;
@@ -81,11 +91,11 @@ public final class Spool {
     return tryChargeHeap(ownerId, sizeBytes, heapCapacityBytes / 16 * 11);
   }
 
-  /** Returns how many owners share the heap's part if it is full and overflows, or else 0. */
+  /** Returns how many owners share the heap's part if small requests overflow it, or else 0. */
   public synchronized int countCongestedOwners() {
     boolean isCongested =
         heapBytes.getUsedAmount() >= heapCapacityBytes / 16 * 7
-            && fileCount.getUsedAmount() >= MIN_CONGESTED_FILE_COUNT;
+            && smallFileCount >= MIN_CONGESTED_FILE_COUNT;
     return isCongested ? heapBytes.getOwnerCount() : 0;
   }
 
@@ -109,7 +119,7 @@ public final class Spool {
 
   /** Returns an empty buffer, without any I/O. */
   public SpoolBuffer allocateBuffer(long ownerId, int sizeBytes) throws SpoolException {
-    return tryChargeHeap(ownerId, HeapBuffer.computeHeapBytes(sizeBytes))
+    return tryChargeHeapBuffer(ownerId, HeapBuffer.computeHeapBytes(sizeBytes))
         ? new HeapBuffer(this, ownerId, sizeBytes)
         : allocateFile(ownerId, sizeBytes);
   }
@@ -165,6 +175,11 @@ public final class Spool {
     diskExecutor.execute(task);
   }
 
+  synchronized void releaseHeapBuffer(long ownerId, long sizeBytes) {
+    heapBufferBytes -= sizeBytes;
+    releaseHeap(ownerId, sizeBytes);
+  }
+
   synchronized void recordClosed(FileBuffer file) {
     unclosedFiles.remove(file);
   }
@@ -193,6 +208,7 @@ public final class Spool {
     recordSealed(file);
     fileBytes.addAmount(file.ownerId, -file.sizeBytes);
     fileCount.addAmount(file.ownerId, -1);
+    smallFileCount -= file.sizeBytes <= MAX_SMALL_FILE_BYTES ? 1 : 0;
     if (file.waiting) {
       waitingFileCount--;
       waitingFileBytes -= file.sizeBytes;
@@ -220,9 +236,18 @@ public final class Spool {
     unclosedFiles.add(file);
     fileBytes.addAmount(ownerId, sizeBytes);
     fileCount.addAmount(ownerId, 1);
+    smallFileCount += sizeBytes <= MAX_SMALL_FILE_BYTES ? 1 : 0;
     unwrittenBytes += sizeBytes;
     peakHeapBytes = Math.max(peakHeapBytes, getHeapBytes());
     return file;
+  }
+
+  private synchronized boolean tryChargeHeapBuffer(long ownerId, long sizeBytes) {
+    boolean fits =
+        heapBufferBytes + sizeBytes <= heapCapacityBytes / BUFFER_SHARE_DIVISOR
+            && tryChargeHeap(ownerId, sizeBytes);
+    heapBufferBytes += fits ? sizeBytes : 0;
+    return fits;
   }
 
   private synchronized boolean tryChargeHeap(long ownerId, long sizeBytes, long limitBytes) {

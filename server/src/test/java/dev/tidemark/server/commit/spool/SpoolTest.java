@@ -102,6 +102,30 @@ class SpoolTest {
     assertThat(spool.allocateBuffer(2, 10 * MIB).isOnDisk()).isTrue();
   }
 
+  /** The primary gives each upload that a standby forwards an owner of its own. */
+  @Test
+  void backlogOfUploadsLeavesHeapToSmallRequests() throws SpoolException {
+    List<SpoolBuffer> uploads = allocateBuffers(200, 200 << 10);
+
+    assertThat(chargeSmallRequests()).isGreaterThanOrEqualTo(2 * MIB);
+
+    uploads.forEach(SpoolBuffer::release);
+    assertThat(spool.allocateBuffer(1, 200 << 10).isOnDisk()).isFalse();
+  }
+
+  @Test
+  void onlyFilesOfSmallRequestsCountAsCongestion() throws SpoolException {
+    var _ = allocateBuffers(200, 200 << 10);
+    var _ = chargeSmallRequests();
+    assertThat(spool.countCongestedOwners()).isZero();
+
+    List<SpoolBuffer> overflow = allocateBuffers(64, 2_000);
+    assertThat(spool.countCongestedOwners()).isGreaterThan(8);
+
+    overflow.getFirst().release();
+    assertThat(spool.countCongestedOwners()).isZero();
+  }
+
   @Test
   void waitersLeaveHalfOfTheFilesToTheVotesThatTheyWaitFor() throws SpoolException {
     for (int ownerId = 1; ownerId <= 5; ownerId++) {
@@ -134,6 +158,23 @@ class SpoolTest {
             diskTasks::add);
 
     assertThat(spool.allocateBuffer(1, 256 * MIB).isOnDisk()).isTrue();
+  }
+
+  private List<SpoolBuffer> allocateBuffers(int count, int sizeBytes) throws SpoolException {
+    List<SpoolBuffer> buffers = new ArrayList<>();
+    for (int ownerId = 1; ownerId <= count; ownerId++) {
+      buffers.add(spool.allocateBuffer(ownerId, sizeBytes));
+    }
+    return buffers;
+  }
+
+  /** Charges 1 KiB for one new owner after another, and returns the bytes that were accepted. */
+  private long chargeSmallRequests() {
+    long requestCount = 0;
+    while (spool.tryChargeHeap(1_000 + requestCount, 1024)) {
+      requestCount++;
+    }
+    return 1024 * requestCount;
   }
 
   private interface SpoolCall {
