@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,35 @@ class VerifyRangeTest {
           .extracting(RangeVerifier.Entry::oid)
           .containsExactly(firstOid + 8, firstOid + 9);
       assertThat(second.endOid()).isEqualTo(endOid);
+    }
+  }
+
+  /** Members store versions differently, and a range that any of them cuts short is read twice. */
+  @Test
+  void plannedRangeIsAnsweredWholeAfterItsObjectsHaveGrown() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect();
+        ControlClient control = ControlClient.connect(server.getAddress(), Duration.ofMinutes(1))) {
+      byte[] data = new byte[256 << 10];
+      new Random(1).nextBytes(data);
+      long firstOid = client.allocateOids(20);
+      for (long oid = firstOid; oid < firstOid + 20; oid++) {
+        client.begin().create(oid, data).commit();
+      }
+      byte[] plan =
+          control.runCommand(
+              RangeVerifier.PLAN_COMMAND,
+              Json.encode(new RangeVerifier.PlanRequest(firstOid, firstOid + 20)));
+      long plannedEndOid = Json.decode(plan, Long[].class)[0];
+      byte[] grownData = new byte[1 << 20];
+      new Random(2).nextBytes(grownData);
+      long tid = client.begin().store(firstOid, grownData).commit();
+
+      RangeVerifier.Result result =
+          verifyRange(control, new RangeVerifier.Request(tid, firstOid, plannedEndOid, false));
+
+      assertThat(plannedEndOid).isLessThan(firstOid + 20);
+      assertThat(result.endOid()).isEqualTo(plannedEndOid);
     }
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RangeVerifier {
   public static final String COMMAND = "verify.range";
   public static final String PLAN_COMMAND = "verify.plan";
-  private static final long MAX_STORED_BYTES = 4 << 20;
+  private static final long PLANNED_RANGE_BYTES = 4 << 20;
   private static final int PLANNED_RANGE_COUNT = 64;
 
   /** A range ends after this many uncompressed bytes, so that its reply precedes the timeout. */
@@ -83,7 +83,8 @@ public final class RangeVerifier {
     this.store = store;
     this.request = request;
     this.largeObjectLock = largeObjectLock;
-    batch = OidBatch.selectBatch(store, request.firstOid(), request.endOid(), MAX_STORED_BYTES);
+    // Stored sizes differ between members, and a range that they end differently is read again.
+    batch = OidBatch.selectBatch(store, request.firstOid(), request.endOid(), MAX_EXPANDED_BYTES);
     entries = new Entry[batch.oids().length];
   }
 
@@ -91,7 +92,7 @@ public final class RangeVerifier {
     List<Long> endOids = new ArrayList<>();
     for (long oid = request.firstOid();
         oid < request.endOid() && endOids.size() < PLANNED_RANGE_COUNT; ) {
-      oid = OidBatch.selectBatch(store, oid, request.endOid(), MAX_STORED_BYTES).endOid();
+      oid = OidBatch.selectBatch(store, oid, request.endOid(), PLANNED_RANGE_BYTES).endOid();
       endOids.add(oid);
     }
     return endOids;
