@@ -1,6 +1,6 @@
 package dev.tidemark.client;
 
-/** For the typed layer only. Undoes the writes of the parts of indexed collections (M7). */
+/** For the typed layer only. Its part of an undo: headers, and indexed collections (M7). */
 public interface ProtectedRestorer {
   /** Refuses every such undo. */
   ProtectedRestorer NONE =
@@ -9,6 +9,14 @@ public interface ProtectedRestorer {
             "the commits wrote an indexed collection. Call ObjectDatabase.undoCommits, which keeps its indexes exact",
             current.oid());
       };
+
+  /**
+   * Returns the version that an undo stores in place of {@code target}, protected or not. {@code
+   * last} is the object's newest version that exists. Both have data.
+   */
+  default ObjectVersion adaptTarget(ObjectVersion last, ObjectVersion target) {
+    return target;
+  }
 
   /** Replaces {@code current} with {@code target}. At least one exists and is protected. */
   void restoreObject(ObjectVersion current, ObjectVersion target);

@@ -36,15 +36,21 @@ final class FeedRemovals<T> {
   Map<Long, Optional<T>> findRemovals(List<ObjectVersion> versions) {
     Map<Long, Optional<T>> previousValues = new HashMap<>();
     Map<Long, LongArrayList> oidsByTid = new HashMap<>();
+    LongArrayList retypedOids = new LongArrayList();
     for (ObjectVersion version : versions) {
       if (!version.exists()
           || (!testHeader(version, filter::isSelected)
               && testHeader(version, filter::wasSelected))) {
         previousValues.put(version.oid(), Optional.empty());
         oidsByTid.computeIfAbsent(version.startTid(), _ -> new LongArrayList()).add(version.oid());
+        if (version.exists()) {
+          retypedOids.add(version.oid());
+        }
       }
     }
     oidsByTid.forEach((tid, oids) -> loadPreviousValues(tid, oids.toLongArray(), previousValues));
+    // An object's own header decides, since an undo may have restored it after a deletion.
+    retypedOids.forEach(oid -> previousValues.putIfAbsent(oid, Optional.empty()));
     return previousValues;
   }
 

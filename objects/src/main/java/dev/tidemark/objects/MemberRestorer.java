@@ -36,6 +36,11 @@ final class MemberRestorer implements ProtectedRestorer {
   }
 
   @Override
+  public ObjectVersion adaptTarget(ObjectVersion last, ObjectVersion target) {
+    return ObjectHeader.inheritFormerTypes(last, target);
+  }
+
+  @Override
   public void restoreObject(ObjectVersion current, ObjectVersion target) {
     long oid = current.oid();
     CollectionVersion previousCollection = findCollection(current);

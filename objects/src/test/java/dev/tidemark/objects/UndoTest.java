@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class UndoTest {
@@ -50,6 +51,14 @@ final class UndoTest {
 
   record Video(PersistentBlob content) {}
 
+  sealed interface Story {}
+
+  record Draft(String title, Ref<Note> note) implements Story {}
+
+  record Published(String title) implements Story {}
+
+  record Archived(String title) implements Story {}
+
   private static final Index<Post, String, Void> BY_SLUG =
       Index.declareUnique("bySlug", Post.class, String.class, Post::slug);
   private static final Index<Post, String, Void> BY_TAG =
@@ -58,7 +67,7 @@ final class UndoTest {
       Index.declareNonUnique("byRank", Post.class, Integer.class, Post::rank);
 
   private final ObjectDatabase database =
-      DATABASE.openDatabase(Note.class, Post.class, Video.class);
+      DATABASE.openDatabase(Note.class, Post.class, Video.class, Story.class);
 
   @Test
   void revertsRestoresAndDeletesObjectsAndCanItselfBeUndone() {
@@ -394,6 +403,40 @@ final class UndoTest {
     database.undoCommits(creationTid, deletionTid, undoTid, secondUndoTid);
     assertThatThrownBy(() -> database.<InputStream>read(blob::openStream))
         .isInstanceOf(ObjectNotFoundException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, none",
+    "false, archive",
+    "false, delete",
+    "true, none",
+    "true, archive",
+    "true, delete"
+  })
+  void aFeedReportsAnObjectThatAnUndoTakesOutOfItsType(boolean isMember, String laterWrite) {
+    IndexedCollection<Story> stories = database.openCollection("stories", Story.class);
+    Draft draft = new Draft("embargoed", createNote("note"));
+    Ref<Story> story =
+        database.run(tx -> isMember ? stories.insert(tx, draft) : tx.<Story>create(draft));
+    long publishTid = commit(tx -> tx.set(story, new Published("embargoed")));
+    long lastTid =
+        switch (laterWrite) {
+          case "archive" -> commit(tx -> tx.set(story, new Archived("embargoed")));
+          case "delete" -> commit(tx -> tx.delete(story));
+          default -> publishTid;
+        };
+
+    database.undoCommits(publishTid, lastTid);
+
+    try (ChangeFeed<Published> feed = database.changesSince(publishTid, Published.class)) {
+      assertThat(feed.readBatch())
+          .extracting(item -> Map.entry(item.reference().oid(), item.value()))
+          .containsExactly(Map.entry(story.oid(), Optional.empty()));
+      assertThat(feed.getSnapshot().get(story)).isEqualTo(draft);
+      assertThat(stories.findMember(feed.getSnapshot(), story.oid()).isPresent())
+          .isEqualTo(isMember);
+    }
   }
 
   @Test

@@ -104,17 +104,21 @@ final class UndoWriter {
     }
   }
 
-  private void restoreObject(UndoPlan plan, ObjectVersion current, ObjectVersion target) {
+  private void restoreObject(UndoPlan plan, ObjectVersion current, ObjectVersion previous) {
     long oid = current.oid();
-    if (!plan.addObject(oid, current.startTid(), current.exists() && !target.exists())) {
+    if (!plan.addObject(oid, current.startTid(), current.exists() && !previous.exists())) {
       return;
     }
-    if (isAlreadyRestored(current, target)) {
+    if (isAlreadyRestored(current, previous)) {
       transaction.checkCurrent(oid);
       return;
     }
     checkRestorable(current);
-    checkRestorable(target);
+    checkRestorable(previous);
+    ObjectVersion target =
+        previous.exists()
+            ? restorer.adaptTarget(loadLastExisting(current, previous), previous)
+            : previous;
     references.addChange(current.referencedOids(), target.referencedOids());
     byte[] data = target.data();
     // ZODB's iterator and blobs rely on a serial that rises with each revision.
@@ -138,6 +142,19 @@ final class UndoWriter {
     deletedCount += data == null ? 1 : 0;
     restoredCount += current.exists() ? 0 : 1;
     revertedCount += data != null && current.exists() ? 1 : 0;
+  }
+
+  /** Returns the newest version with data, which is {@code previous} or a later one. */
+  private ObjectVersion loadLastExisting(ObjectVersion current, ObjectVersion previous) {
+    if (current.exists()) {
+      return current;
+    }
+    if (previous.endTid() == current.startTid()) {
+      return previous;
+    }
+    try (ReadTransaction past = beginPastRead(current.startTid() - 1)) {
+      return past.loadVersion(current.oid());
+    }
   }
 
   /** A blob never changes, and the upload that its commit deleted must not come back (B2). */

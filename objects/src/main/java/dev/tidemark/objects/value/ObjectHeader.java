@@ -6,7 +6,10 @@ import dev.tidemark.objects.schema.TypeIdentity;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -66,6 +69,64 @@ public record ObjectHeader(
   public static boolean isCollection(ObjectVersion object) {
     ObjectHeader header = findHeader(object);
     return header != null && header.typeName.equals(COLLECTION_TYPE_NAME);
+  }
+
+  /**
+   * Returns {@code target} with every other type that {@code last} has or had among its former
+   * types, so that the feeds of those types report a deletion. Either may hold any bytes.
+   */
+  public static ObjectVersion inheritFormerTypes(ObjectVersion last, ObjectVersion target) {
+    ObjectHeader lastHeader = findHeader(last);
+    ObjectHeader header = findHeader(target);
+    if (lastHeader == null || header == null) {
+      return target;
+    }
+    Set<Integer> hashes = new LinkedHashSet<>(header.formerTypeHashes);
+    hashes.addAll(lastHeader.formerTypeHashes);
+    if (!lastHeader.typeName.equals(header.typeName)) {
+      hashes.add(TypeIdentity.hashName(lastHeader.typeName));
+    }
+    if (hashes.size() == header.formerTypeHashes.size()) {
+      return target;
+    }
+    return new ObjectVersion(
+        target.oid(),
+        target.startTid(),
+        target.endTid(),
+        header.withFormerTypes(List.copyOf(hashes)).replaceHeader(target),
+        target.referencedOids(),
+        target.referencesComplete(),
+        target.kind());
+  }
+
+  /** Returns this header, followed by the unchanged fields of the typed {@code object}. */
+  private byte[] replaceHeader(ObjectVersion object) {
+    byte[] data = Objects.requireNonNull(object.data());
+    int fieldsOffset =
+        (Integer)
+            Decoder.decode(
+                    data,
+                    new ValueSource(object.oid(), _ -> null),
+                    decoder -> {
+                      readHeader(decoder);
+                      return (int) decoder.parser.currentTokenLocation().getByteOffset();
+                    })
+                .value();
+    // The generator requires the array's last element, so a null of one byte stands for the fields.
+    byte[] head =
+        Encoder.encode(
+                this,
+                /* isWholeObject= */ false,
+                new RecordChanges(null, 0, /* needsMatching= */ false),
+                encoder -> {
+                  writeHeader(encoder);
+                  encoder.generator.writeNull().writeEndArray();
+                })
+            .data();
+    return ByteBuffer.allocate(head.length - 1 + data.length - fieldsOffset)
+        .put(head, 0, head.length - 1)
+        .put(data, fieldsOffset, data.length - fieldsOffset)
+        .array();
   }
 
   /** Reads from the object's first token, and stops at the first token of its fields. */
