@@ -19,7 +19,7 @@ final class CpuBudget {
    * A caller that waits on a CPU saves a wake-up, but many of them take the CPUs and the carriers
    * that their replies need, which prolongs every wait (journal/cpu-scheduling.md).
    */
-  private static final int MAX_WAITING_CALLERS = Math.max(2, CPU_COUNT * 3 / 8);
+  private static final int MAX_WAITING_CALLERS = Math.max(2, CPU_COUNT * 5 / 8);
 
   private static final Permit[] SPIN_PERMITS =
       Stream.generate(Permit::new)
