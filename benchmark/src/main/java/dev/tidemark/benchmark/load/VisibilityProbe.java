@@ -30,7 +30,11 @@ final class VisibilityProbe implements AutoCloseable {
   VisibilityProbe(LoadTarget target, LongConsumer lagNanos) {
     this.target = target;
     this.lagNanos = lagNanos;
-    thread = Thread.ofPlatform().name("visibility-probe").daemon().start(this::pollSamples);
+    thread = Thread.ofPlatform().name("visibility-probe").daemon().unstarted(this::pollSamples);
+    // A single client has no observer, and hundreds of such processes may share a host.
+    if (target.getSize() > 1) {
+      thread.start();
+    }
   }
 
   void noteCommit(int writerSlot, long tid, long acknowledgedNanos) {

@@ -14,6 +14,8 @@ final class TlsEngines {
   private static final List<String> CIPHER_SUITES =
       List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
 
+  private static final int CLIENT_SESSION_COUNT = 8;
+
   private TlsEngines() {}
 
   static SSLContext createContext(Supplier<TlsMaterial> source, Role minimumClientRole) {
@@ -25,6 +27,8 @@ final class TlsEngines {
           null);
       // A resumed session skips the trust manager, and so would outlast its authority.
       context.getServerSessionContext().setSessionTimeout(1);
+      // By default a client keeps the sessions of 20,480 closed connections, for a day.
+      context.getClientSessionContext().setSessionCacheSize(CLIENT_SESSION_COUNT);
       return context;
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException(TlsCredentials.PROTOCOL + " is not available", failure);
