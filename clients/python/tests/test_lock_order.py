@@ -95,7 +95,7 @@ def test_conflict_of_an_aborted_later_vote_saves_neither_database(deployments_by
     assert get_counts(deployments_by_database) == [1, 1]
 
 
-@expected_failure(bug=41, message="FinishFailedError", race=True)
+@expected_failure(bug=41, message="was not saved after its vote (ConflictError", race=True)
 def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database):
     """The test passes if the competitor's vote takes over 10 s to reach the second database."""
 
