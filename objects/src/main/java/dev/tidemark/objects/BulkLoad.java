@@ -1,12 +1,8 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.Priority;
-import dev.tidemark.objects.expression.IndexDefinition.Kind;
-import dev.tidemark.objects.expression.KeyEvaluator;
-import dev.tidemark.objects.index.MemberEntries;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -127,10 +123,7 @@ final class BulkLoad<T> {
   private List<Candidate> loadUniqueKeys(
       ObjectTransaction transaction, CollectionVersion version, Batch<T> batch) {
     List<T> values = batch.values();
-    List<StoredIndex> uniqueIndexes =
-        version.indexes.stream()
-            .filter(index -> index.getDefinition().kind() == Kind.UNIQUE)
-            .toList();
+    UniqueKeyPrefetch prefetch = new UniqueKeyPrefetch(version);
     List<Candidate> candidates = new ArrayList<>();
     long dataBytes = 0;
     while (candidates.size() < values.size() && dataBytes < BatchWorkers.TARGET_COMMIT_BYTES) {
@@ -138,44 +131,14 @@ final class BulkLoad<T> {
         T value = collection.castMember(values.get(candidates.size()));
         byte[] data =
             database.codec.encodeObject(value, null, null, transaction.fieldLossCheck).data();
-        candidates.add(new Candidate(data.length, computeKeys(version, uniqueIndexes, data)));
+        candidates.add(new Candidate(data.length, prefetch.addMember(0, null, data)));
         dataBytes += data.length;
       } catch (IllegalArgumentException | SchemaException e) {
         throw describeFailure(batch.firstIndex() + candidates.size(), e);
       }
     }
-    for (StoredIndex index : uniqueIndexes) {
-      List<byte[]> keys =
-          candidates.stream()
-              .<byte[]>mapMulti(
-                  (candidate, output) -> {
-                    byte[] key = candidate.uniqueKeys().get(index.name());
-                    if (key != null) {
-                      output.accept(key);
-                    }
-                  })
-              .toList();
-      transaction.openMap(index.getHandle()).loadPaths(keys);
-      version
-          .stored
-          .listReplacedIndexes(index.name())
-          .forEach(replaced -> transaction.openMap(replaced.getHandle()).loadPaths(keys));
-    }
+    prefetch.loadKeys(transaction);
     return candidates;
-  }
-
-  private static Map<String, byte[]> computeKeys(
-      CollectionVersion version, List<StoredIndex> uniqueIndexes, byte[] data) {
-    if (uniqueIndexes.isEmpty()) {
-      return Map.of();
-    }
-    Map<String, byte[]> keys = new HashMap<>();
-    KeyEvaluator evaluator = version.createEvaluator(0, data);
-    for (StoredIndex index : uniqueIndexes) {
-      MemberEntries.computeEntries(index, 0, evaluator)
-          .visitEntries(entry -> keys.put(index.name(), entry.key()));
-    }
-    return keys;
   }
 
   private static boolean isPresent(

@@ -1,8 +1,10 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.value.Decoded;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,9 @@ final class BulkUpdate<T> {
   private static final int FIRST_RANGE_SIZE = 16;
 
   private static final int MAX_RANGE_SIZE = 4 * MemberBatch.MAX_MEMBER_COUNT;
+
+  /** Bounds how far deferred writes can exceed the size of a transaction. */
+  private static final int MAX_PENDING_BYTES = 128 << 10;
 
   /** The OIDs in {@code [nextOid, endOid)} remain, and the counts are of those before them. */
   @StoredType(name = "tidemark.JobRange")
@@ -56,6 +62,12 @@ final class BulkUpdate<T> {
   private final BiFunction<ObjectSnapshot, T, T> function;
   private final String label;
 
+  /**
+   * Whether several results are written together, after one lookup of their unique keys. A function
+   * that takes the snapshot must see the earlier results there.
+   */
+  private final boolean defersWrites;
+
   /** Only the thread that takes the next range uses it. */
   private int rangeSize = FIRST_RANGE_SIZE;
 
@@ -63,7 +75,25 @@ final class BulkUpdate<T> {
       ObjectDatabase database,
       IndexedCollection<T> collection,
       String jobName,
+      UnaryOperator<T> function) {
+    this(database, collection, jobName, (_, value) -> function.apply(value), true);
+  }
+
+  BulkUpdate(
+      ObjectDatabase database,
+      IndexedCollection<T> collection,
+      String jobName,
       BiFunction<ObjectSnapshot, T, T> function) {
+    this(database, collection, jobName, function, false);
+  }
+
+  private BulkUpdate(
+      ObjectDatabase database,
+      IndexedCollection<T> collection,
+      String jobName,
+      BiFunction<ObjectSnapshot, T, T> function,
+      boolean defersWrites) {
+    this.defersWrites = defersWrites;
     this.database = database;
     this.collection = collection;
     this.jobName = TaskDirectory.checkName("jobName", jobName);
@@ -202,35 +232,90 @@ final class BulkUpdate<T> {
       return MemberBatch.EMPTY;
     }
     long[] oids = listOids(transaction, range, MemberBatch.MAX_MEMBER_COUNT + 1);
+    Updater updater = new Updater(transaction);
     MemberBatch batch =
         MemberBatch.writePrefix(
             transaction,
             Arrays.copyOf(oids, Math.min(oids.length, MemberBatch.MAX_MEMBER_COUNT)),
-            member -> updateMember(transaction, member));
+            updater::updateMember);
+    updater.writePendingResults();
     long nextOid = batch.visitedCount() < oids.length ? oids[batch.visitedCount()] : range.endOid();
     transaction.set(
         reference, range.advanceTo(nextOid, batch.visitedCount(), batch.changedCount()));
     return batch;
   }
 
-  private boolean updateMember(ObjectTransaction transaction, ObjectVersion member) {
-    try {
-      Decoded previous =
-          transaction.recordRead(
-              database.codec.decodeObject(member.oid(), Objects.requireNonNull(member.data())));
+  /** Applies the function within one transaction. */
+  private final class Updater {
+    private record Result(long oid, Object value, Encoded encoded, ObjectWriter writer) {}
+
+    private final ObjectTransaction transaction;
+    private final UniqueKeyPrefetch prefetch;
+    private final List<Result> pendingResults = new ArrayList<>();
+    private long pendingBytes;
+
+    Updater(ObjectTransaction transaction) {
+      this.transaction = transaction;
+      prefetch = new UniqueKeyPrefetch(collection.readCollection(transaction));
+    }
+
+    /** Returns whether the function has changed {@code member}. */
+    boolean updateMember(ObjectVersion member) {
+      Result result;
+      try {
+        result = computeResult(member);
+      } catch (RuntimeException failure) {
+        throw describeFailure(member.oid(), failure);
+      }
+      if (result == null) {
+        return false;
+      }
+      pendingResults.add(result);
+      pendingBytes += result.encoded.data().length;
+      if (!defersWrites || pendingBytes >= MAX_PENDING_BYTES) {
+        writePendingResults();
+      }
+      return true;
+    }
+
+    void writePendingResults() {
+      try {
+        prefetch.loadKeys(transaction);
+      } catch (RefusedException _) {
+        // The lookup of the affected key repeats the refusal, and so names its member.
+      }
+      for (Result result : pendingResults) {
+        try {
+          transaction.storeEncoded(result.oid, result.value, result.encoded, result.writer);
+        } catch (RuntimeException failure) {
+          throw describeFailure(result.oid, failure);
+        }
+      }
+      pendingResults.clear();
+      pendingBytes = 0;
+    }
+
+    private @Nullable Result computeResult(ObjectVersion member) {
+      byte[] data = Objects.requireNonNull(member.data());
+      Decoded previous = transaction.recordRead(database.codec.decodeObject(member.oid(), data));
       T value = collection.castMember(previous.value());
       T result = Objects.requireNonNull(function.apply(transaction, value), "function's result");
       if (result.equals(value)) {
-        return false;
+        return null;
       }
-      transaction.storeAt(
-          member.oid(), result, previous, MemberWriter.createForObject(transaction, member));
-      return true;
-    } catch (UnavailableException | SnapshotTooOldException transientFailure) {
-      throw transientFailure;
-    } catch (RuntimeException failure) {
-      throw new MemberUpdateException(jobName, member.oid(), failure);
+      ObjectWriter writer = MemberWriter.createForObject(transaction, member);
+      Encoded encoded = transaction.encodeValue(result, previous, writer);
+      if (defersWrites) {
+        var _ = prefetch.addMember(member.oid(), data, encoded.data());
+      }
+      return new Result(member.oid(), result, encoded, writer);
     }
+  }
+
+  private RuntimeException describeFailure(long oid, RuntimeException failure) {
+    return failure instanceof UnavailableException || failure instanceof SnapshotTooOldException
+        ? failure
+        : new MemberUpdateException(jobName, oid, failure);
   }
 
   private long[] listOids(ObjectSnapshot snapshot, Range range, int maxCount) {

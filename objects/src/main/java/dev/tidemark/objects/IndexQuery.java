@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static dev.tidemark.objects.query.KeyCondition.createPrefixEnd;
 
 import dev.tidemark.client.FetchHint;
+import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.codec.Encoded;
@@ -253,7 +254,7 @@ public final class IndexQuery<T, K, V> {
 
   /**
    * Selects the sort order, whatever the keys. The entry of a member is that of its lowest selected
-   * key. Each page takes time for every selected key.
+   * key. A page can take time for every selected key.
    */
   public IndexQuery<T, K, V> orderBySortValue() {
     if (index.definition.kind() == Kind.UNIQUE) {
@@ -447,12 +448,14 @@ public final class IndexQuery<T, K, V> {
   }
 
   /**
-   * Returns the keys that have a selected member, in their order. The limit counts keys. It reads
-   * one entry of each key, and runs one query for each if the query narrows a key's members.
+   * Returns the keys that have a selected member, in their order. The limit counts keys. It reads a
+   * counter or one entry of each key. Under {@link #intersect} it reads the matching members
+   * instead, or if they are many, runs one query for each key.
    */
   public List<K> listDistinctKeys() {
     try (var _ = snapshot.enterCall()) {
-      return createCounter().streamKeys(limit).map(this::decodeKey).toList();
+      MapHandle keyCounts = toKeyCounts(collection.findCompleteCounts(index.name));
+      return createCounter().streamKeys(keyCounts, limit).map(this::decodeKey).toList();
     }
   }
 
@@ -462,11 +465,10 @@ public final class IndexQuery<T, K, V> {
    */
   public SequencedMap<K, Long> countByKey() {
     try (var _ = snapshot.enterCall()) {
-      StoredIndex counts = findCounts();
-      boolean hasKeyCounts = index.definition.kind() != Kind.UNIQUE;
+      MapHandle keyCounts = toKeyCounts(findCounts());
       SequencedMap<K, Long> countsByKey = new LinkedHashMap<>();
       createCounter()
-          .streamCounts(counts != null && hasKeyCounts ? counts.getHandle() : null, limit)
+          .streamCounts(keyCounts, limit)
           .forEachOrdered(each -> countsByKey.put(decodeKey(each.key()), each.count()));
       return Collections.unmodifiableSequencedMap(countsByKey);
     }
@@ -657,13 +659,22 @@ public final class IndexQuery<T, K, V> {
     return counts;
   }
 
+  /** A unique index counts only its total. */
+  private @Nullable MapHandle toKeyCounts(@Nullable StoredIndex counts) {
+    return counts == null || index.definition.kind() == Kind.UNIQUE ? null : counts.getHandle();
+  }
+
   private SelectionCounter createCounter() {
     if (hasPosition()) {
       throw new IllegalStateException(
           "after continues a list of members. Continue a list of keys with greaterThan or lessThan");
     }
     return new SelectionCounter(
-        selection, snapshot::openMap, descending, index.definition.kind() == Kind.MULTI_VALUED);
+        selection,
+        snapshot::openMap,
+        descending,
+        index.definition.kind() == Kind.MULTI_VALUED,
+        new MemberKeyCounter(snapshot, collection, stored)::countKeys);
   }
 
   private boolean hasPosition() {

@@ -114,7 +114,7 @@ public final class IndexedCollection<T> {
    * @throws MemberUpdateException if {@code function} throws, or its result cannot be stored
    */
   public long updateAll(String jobName, UnaryOperator<T> function) {
-    return new BulkUpdate<T>(database, this, jobName, (_, value) -> function.apply(value))
+    return new BulkUpdate<T>(database, this, jobName, function)
         .updateMembers(BatchWorkers.createForThisProcess(), null);
   }
 
@@ -122,7 +122,8 @@ public final class IndexedCollection<T> {
    * Also calls {@code listener}, at most once a second and at the end. If that throws, it stops.
    */
   public long updateAll(String jobName, UnaryOperator<T> function, Consumer<JobProgress> listener) {
-    return updateAll(jobName, (_, value) -> function.apply(value), listener);
+    return new BulkUpdate<T>(database, this, jobName, function)
+        .updateMembers(BatchWorkers.createForThisProcess(), Objects.requireNonNull(listener));
   }
 
   /** Also passes {@code function} the member's snapshot, to follow references. */

@@ -330,8 +330,15 @@ public final class ObjectTransaction extends ObjectSnapshot {
   }
 
   void storeAt(long oid, Object value, @Nullable Decoded previous, ObjectWriter writer) {
-    Encoded encoded =
-        database.codec.encodeObject(value, previous, writer.getMembership(), fieldLossCheck);
+    storeEncoded(oid, value, encodeValue(value, previous, writer), writer);
+  }
+
+  Encoded encodeValue(Object value, @Nullable Decoded previous, ObjectWriter writer) {
+    return database.codec.encodeObject(value, previous, writer.getMembership(), fieldLossCheck);
+  }
+
+  /** {@code encoded} is the result of {@link #encodeValue} for {@code value}. */
+  void storeEncoded(long oid, Object value, Encoded encoded, ObjectWriter writer) {
     References references = References.of(encoded.referencedOids());
     writer.runWrite(
         this, value, encoded.data(), () -> transaction.store(oid, encoded.data(), references));

@@ -30,6 +30,10 @@ class BulkUpdateTest {
       return new Item(number, group, updateCount + 1, tags);
     }
 
+    Item renumber(int newNumber) {
+      return new Item(newNumber, group, updateCount, tags);
+    }
+
     Item moveTo(int newGroup) {
       return new Item(number, newGroup, updateCount, tags);
     }
@@ -67,6 +71,51 @@ class BulkUpdateTest {
                 return item.increment();
               });
     }
+  }
+
+  @Test
+  void looksUpNewUniqueKeysInBatches() {
+    var uncached = database.openCollection(name + "2", Item.class, BY_NUMBER.cached(false));
+    uncached.insertAll(IntStream.range(0, ITEM_COUNT).mapToObj(BulkUpdateTest::createItem));
+    long requestCount = database.getClient().getStatistics().readRequestCount();
+
+    uncached.updateAll("renumber", item -> item.renumber(item.number() + ITEM_COUNT));
+
+    assertThat(database.getClient().getStatistics().readRequestCount() - requestCount)
+        .isLessThan(ITEM_COUNT / 4);
+    assertThat(uncached.admin.checkIndexes())
+        .isEqualTo(new IndexReport(ITEM_COUNT, ITEM_COUNT, List.of()));
+  }
+
+  @Test
+  void failureNamesTheMemberThatRepeatsAKeyOfItsBatch() {
+    insertItems();
+    Ref<Item> duplicate = findItem(5);
+    assertThatThrownBy(
+            () ->
+                items.updateAll(
+                    "duplicate", item -> item.renumber(item.number() == 5 ? -4 : -item.number())))
+        .isInstanceOfSatisfying(
+            MemberUpdateException.class,
+            failure -> assertThat(failure.getReference()).isEqualTo(duplicate))
+        .hasCauseInstanceOf(UniqueViolationException.class);
+    assertUpdateCount(0);
+  }
+
+  @Test
+  void functionThatTakesTheSnapshotSeesTheEarlierResults() {
+    items.insertAll(IntStream.range(0, 10).mapToObj(BulkUpdateTest::createItem));
+
+    items.updateAll(
+        "append",
+        (tx, item) ->
+            item.renumber(
+                items.select(tx, BY_NUMBER).descending().findFirst().orElseThrow().value().number()
+                    + 1),
+        _ -> {});
+
+    assertThat(database.<List<Integer>>read(tx -> items.select(tx, BY_NUMBER).listDistinctKeys()))
+        .isEqualTo(IntStream.range(10, 20).boxed().toList());
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -67,7 +69,19 @@ class CombinedQueryTest {
                         .limit(9)
                         .listValues(),
             all -> tx -> selectManyDays(all, tx).limit(20).listValues(),
-            all -> tx -> all.select(tx, BY_SECTION).listDistinctKeys());
+            all -> tx -> all.select(tx, BY_SECTION).listDistinctKeys(),
+            all ->
+                tx ->
+                    all.select(tx, BY_WORD)
+                        .intersect(selectSectionAndAuthor(all, tx))
+                        .listDistinctKeys(),
+            all ->
+                tx ->
+                    List.copyOf(
+                        all.select(tx, BY_WORD)
+                            .intersect(all.select(tx, BY_WORD).equalTo("b1"))
+                            .countByKey()
+                            .values()));
     for (var query : queries) {
       ObjectDatabase reader = SERVER.openDatabase(Post.class);
       IndexedCollection<Post> all = reader.openCollection(name, Post.class);
@@ -92,6 +106,56 @@ class CombinedQueryTest {
       assertThat(query.listEntries().stream().map(entry -> entry.getSortValue(int.class)).toList())
           .isEqualTo(IntStream.range(0, 2500).boxed().toList().reversed());
       assertThat(query.listDistinctKeys()).hasSize(2500 + 1 + 3 + 7);
+    }
+  }
+
+  @Test
+  void keysOfLargeMembersAreCountedInTheIndex() {
+    // Random punctuation has no words, and compresses little.
+    int[] marks = new Random(1).ints(60_000, '!', '/').toArray();
+    String padding = new String(marks, 0, marks.length);
+    posts.insertAll(
+        IntStream.range(0, 300)
+            .mapToObj(day -> new Post("s" + day, "x" + day % 3, 1, day, "tide " + padding)));
+    ObjectDatabase reader = SERVER.openDatabase(Post.class);
+    IndexedCollection<Post> all = reader.openCollection(name, Post.class);
+    try (ObjectSnapshot snapshot = reader.begin()) {
+      var filter = all.select(snapshot, BY_AUTHOR).equalTo(1L);
+
+      assertThat(all.select(snapshot, BY_SECTION).intersect(filter).countByKey())
+          .isEqualTo(Map.of("x0", 100L, "x1", 100L, "x2", 100L));
+      assertThat(all.select(snapshot, BY_WORD).intersect(filter).countByKey())
+          .isEqualTo(Map.of("tide", 300L));
+      assertThat(snapshot.getStatistics().receivedBytes()).isLessThan(5_000_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,true", "false,false", "true,true", "true,false"})
+  void serializableCountConflictsWithAChangedOrANewMatch(boolean isChanged, boolean conflicts) {
+    insertPosts(posts, 30);
+    try (ObjectTransaction tx = database.beginLatest()) {
+      tx.unwrap().setIsolation(Isolation.SERIALIZABLE);
+      var filter = posts.select(tx, BY_AUTHOR).equalTo(1L);
+      assertThat(posts.select(tx, BY_SECTION).intersect(filter).countByKey())
+          .isEqualTo(Map.of("x0", 3L, "x1", 3L));
+      tx.create(new Post("", "", 0, 0, ""));
+      int number = conflicts ? 1 : 2;
+      Post written = new Post("new", "x9", number, number, "");
+      database.execute(
+          other -> {
+            if (isChanged) {
+              other.set(
+                  posts.find(other, BY_SLUG, "s" + number).orElseThrow().reference(), written);
+            } else {
+              posts.insert(other, written);
+            }
+          });
+      if (conflicts) {
+        assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
+      } else {
+        tx.commit();
+      }
     }
   }
 

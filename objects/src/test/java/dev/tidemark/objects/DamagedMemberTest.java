@@ -92,6 +92,15 @@ class DamagedMemberTest {
   }
 
   @Test
+  void countUnderAFilterReadsTheIndexInstead() {
+    try (ObjectSnapshot snapshot = database.beginLatest()) {
+      var initials = posts.select(snapshot, BY_INITIAL);
+      assertThat(initials.intersect(initials.equalTo("o")).countByKey())
+          .isEqualTo(Map.of("o", 2L, "q", 1L, "w", 1L));
+    }
+  }
+
+  @Test
   void deleteRemovesTheEntries() {
     database.run(tx -> tx.delete(member));
     try (ObjectSnapshot snapshot = database.beginLatest()) {

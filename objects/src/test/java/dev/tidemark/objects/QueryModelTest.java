@@ -196,6 +196,11 @@ class QueryModelTest {
     assertThat(query.countEntries()).as("seed %s", seed).isEqualTo(expected.size());
     assertThat(articles.countMembers(snapshot)).isEqualTo(model.size());
     assertKeys(query, generated.listAllRows(model), generated.pageSize);
+    if (generated.isFilter()) {
+      generated.prependAllKeys();
+      assertKeys(
+          generated.select(articles, snapshot), generated.listAllRows(model), generated.pageSize);
+    }
     return expected.size();
   }
 

@@ -128,6 +128,19 @@ final class RandomQuery {
     return descending ? rows.reversed() : rows;
   }
 
+  /** Returns whether {@link IndexQuery#intersect} accepts it. */
+  boolean isFilter() {
+    return !terms.getFirst().source.index.equals(BY_SLUG);
+  }
+
+  /** Makes the terms so far the filters of a query of all keys of a random index. */
+  void prependAllKeys() {
+    Term allKeys = new Term();
+    allKeys.source = SOURCES.get(random.nextInt(1, SOURCES.size()));
+    terms.addFirst(allKeys);
+    hasSortOrder = true;
+  }
+
   List<Row> listResults(Map<Long, Article> articlesByOid) {
     List<Row> rows = listAllRows(articlesByOid);
     if (!hasSortOrder) {

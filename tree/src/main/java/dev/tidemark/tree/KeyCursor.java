@@ -1,5 +1,6 @@
 package dev.tidemark.tree;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,35 @@ public interface KeyCursor {
 
   /** Drops the keys that precede {@code key} in this cursor's order. */
   void skipTo(byte[] key);
+
+  /** Drops the keys that precede {@code keys} in this cursor's order. */
+  default void skipToStart(KeyInterval keys, boolean descending) {
+    byte[] start = descending ? keys.highKey() : keys.lowKey();
+    if (start != null) {
+      skipTo(start);
+      if (descending && Arrays.equals(peekKey(), start)) {
+        skipPeekedEntry();
+      }
+    }
+  }
+
+  /** Moves past the keys that start with {@code prefix}. Returns false if no key can follow. */
+  default boolean skipPrefix(byte[] prefix, boolean descending) {
+    KeyInterval unread = KeyInterval.ALL.getRemainder(KeyInterval.ofPrefix(prefix), descending);
+    if (unread.isEmpty()) {
+      return false;
+    }
+    skipToStart(unread, descending);
+    return true;
+  }
+
+  /**
+   * Declares that the caller ignores, from now on, the keys whose suffixes are outside {@code
+   * suffixes}. The cursor may then omit those keys, or show outdated entries for them.
+   *
+   * @param prefixTypes the elements that precede a suffix, as {@link EntryField} defines them
+   */
+  default void restrictSuffixes(String prefixTypes, KeyInterval suffixes) {}
 
   /** Returns the work so far, as a number of leaves read. */
   int getLeafCount();

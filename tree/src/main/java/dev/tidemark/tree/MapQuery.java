@@ -176,13 +176,9 @@ public sealed interface MapQuery {
           if (page.isFull(leafCount + cursor.getLeafCount())) {
             return page.buildThrough(key);
           }
-          if (entry != null) {
-            KeyInterval keys = KeyInterval.ofPrefix(term.prefixes().getPrefix(key));
-            byte[] end = range.descending ? keys.lowKey() : keys.highKey();
-            if (end == null) {
-              break;
-            }
-            cursor.skipTo(end);
+          if (entry != null
+              && !cursor.skipPrefix(term.prefixes().getPrefix(key), range.descending)) {
+            break;
           }
         }
         leafCount += cursor.getLeafCount();

@@ -91,6 +91,11 @@ record OverlayView(MapView stored, KeyOperations operations) implements MapView 
     }
 
     @Override
+    public void restrictSuffixes(String prefixTypes, KeyInterval suffixes) {
+      storedKeys.restrictSuffixes(prefixTypes, suffixes);
+    }
+
+    @Override
     public int getLeafCount() {
       return storedKeys.getLeafCount();
     }

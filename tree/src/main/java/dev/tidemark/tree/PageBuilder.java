@@ -53,7 +53,7 @@ final class PageBuilder {
     return buildPage(interval);
   }
 
-  private TreeNode buildPage(KeyInterval covered) {
+  TreeNode buildPage(KeyInterval covered) {
     ByteBuffer data = ByteBuffer.allocate(sizeBytes);
     (descending ? entries.reversed() : entries).forEach(entry -> entry.write(data));
     return TreeNode.of(0, covered.lowKey(), covered.highKey(), data.array());

@@ -118,11 +118,13 @@ public final class SelectionCursor implements EntryCursor {
     parts.get(index).addMatches(matches, new KeyInterval(page.lowKey(), page.highKey()));
   }
 
-  /** Leaves the lower prefixes at {@code index}. */
+  /** Leaves at {@code index} the prefixes that come first in the cursor's order. */
   private void splitPart(int index, Split split) {
     Part part = parts.get(index);
-    parts.set(index, part.restrictTerm(split, new KeyInterval(new byte[0], split.prefix())));
-    parts.add(part.restrictTerm(split, new KeyInterval(split.prefix(), null)));
+    Part lower = part.restrictTerm(split, new KeyInterval(new byte[0], split.prefix()));
+    Part upper = part.restrictTerm(split, new KeyInterval(split.prefix(), null));
+    parts.set(index, descending ? upper : lower);
+    parts.add(descending ? lower : upper);
   }
 
   private List<KeyInterval> listReadIntervals(PrefixSet prefixes, KeyInterval suffixes) {

@@ -8,12 +8,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes and reads the page of a {@link Selection}. Each term skips to the others' next suffix,
- * so the work follows the term with the fewest keys, whichever that is.
+ * so the work follows the term with the fewest keys, whichever that is. A short page of one range
+ * of prefixes takes a {@link UnionScan} instead, which needs no cursor for each prefix.
  *
  * <pre>
  * entry    key     value
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A split says that the term has too many prefixes for one query, and that the matches are those of
- * its prefixes below {@code prefix}.
+ * its prefixes below {@code prefix}, or in descending order those of the others.
  */
 final class SelectionPage {
   record Split(int termIndex, byte[] prefix) {}
@@ -34,12 +36,20 @@ final class SelectionPage {
   /** A sparse intersection reads a leaf for most candidates. */
   private static final int MAX_READ_LEAVES = 2048;
 
+  /** A scan reads each entry of a page several times over, so a longer page is merged. */
+  private static final int MAX_SCANNED_ENTRIES = 512;
+
   private SelectionPage() {}
 
   static TreeNode computePage(Selection selection, LongFunction<MapView> mapsByRootOid) {
     Range range = selection.suffixes();
     List<TreeEntry> splits = new ArrayList<>(0);
     List<QueryTerm> terms = selection.terms();
+    if (terms.size() == 1
+        && terms.getFirst().prefixes() instanceof Bounded bounded
+        && range.maxEntries() <= MAX_SCANNED_ENTRIES) {
+      return scanPage(terms.getFirst().openView(mapsByRootOid), bounded, range);
+    }
     long boundedCount = terms.stream().filter(term -> term.prefixes() instanceof Bounded).count();
     List<UnionCursor> unions = new ArrayList<>(terms.size());
     for (QueryTerm term : terms) {
@@ -49,11 +59,13 @@ final class SelectionPage {
             unions.add(new UnionCursor(map, prefixes, KeyInterval.ALL, range));
         case Bounded bounded -> {
           int maxCount = (int) (MapQuery.MAX_PREFIX_COUNT / boundedCount);
-          List<byte[]> prefixes = listPrefixes(map, bounded, maxCount + 1);
+          List<byte[]> prefixes = listPrefixes(map, bounded, range.descending(), maxCount + 1);
           if (prefixes.size() > maxCount) {
-            splits.add(encodeSplit(unions.size(), prefixes.removeLast()));
+            byte[] next = prefixes.removeLast();
+            splits.add(encodeSplit(unions.size(), range.descending() ? prefixes.getLast() : next));
           }
-          unions.add(new UnionCursor(map, prefixes, bounded.keys(), range));
+          List<byte[]> ascending = range.descending() ? prefixes.reversed() : prefixes;
+          unions.add(new UnionCursor(map, ascending, bounded.keys(), range));
         }
       }
     }
@@ -83,6 +95,20 @@ final class SelectionPage {
             Arrays.copyOfRange(value, HEADER_BYTES, prefixEnd), match.key(), 0),
         Arrays.copyOfRange(value, prefixEnd, value.length),
         match.referencedOids());
+  }
+
+  private static TreeNode scanPage(MapView map, Bounded bounded, Range range) {
+    UnionScan scan = new UnionScan(map, bounded, range, MAX_READ_LEAVES);
+    byte[] splitPrefix = scan.scanPrefixes();
+    PageBuilder page = new PageBuilder(range.interval(), range.descending(), Integer.MAX_VALUE);
+    page.addEntry(splitPrefix == null ? null : encodeSplit(0, splitPrefix));
+    for (Map.Entry<byte[], TreeEntry> match : scan.entriesBySuffix.entrySet()) {
+      page.addEntry(encodeMatch(match.getValue(), match.getKey()));
+      if (page.isFull(0)) {
+        return page.buildThrough(match.getKey());
+      }
+    }
+    return page.buildPage(scan.getCoveredSuffixes());
   }
 
   private static TreeNode buildMatches(List<UnionCursor> unions, PageBuilder page) {
@@ -130,16 +156,15 @@ final class SelectionPage {
   }
 
   /** Returns the first prefixes. Those of removed keys count, since a union ignores them. */
-  private static List<byte[]> listPrefixes(MapView map, Bounded bounded, int maxCount) {
+  private static List<byte[]> listPrefixes(
+      MapView map, Bounded bounded, boolean descending, int maxCount) {
     List<byte[]> prefixes = new ArrayList<>();
-    KeyCursor cursor = map.openCursor(bounded.keys(), false);
+    KeyCursor cursor = map.openCursor(bounded.keys(), descending);
     for (byte[] key; prefixes.size() < maxCount && (key = cursor.peekKey()) != null; ) {
       prefixes.add(bounded.getPrefix(key));
-      byte[] end = KeyInterval.ofPrefix(prefixes.getLast()).highKey();
-      if (end == null) {
+      if (!cursor.skipPrefix(prefixes.getLast(), descending)) {
         break;
       }
-      cursor.skipTo(end);
     }
     return prefixes;
   }

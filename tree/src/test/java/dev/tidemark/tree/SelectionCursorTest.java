@@ -2,6 +2,8 @@ package dev.tidemark.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +64,9 @@ class SelectionCursorTest {
   private int requestCount;
   private int leafReadCount;
 
+  /** The work that cursors report for each leaf. */
+  private int leafWeight = 1;
+
   private final PageSource server =
       new PageSource() {
         @Override
@@ -109,6 +114,28 @@ class SelectionCursorTest {
       Posting first = new Posting(random.nextInt(1 + wordCount / 4), low);
       assertFirstEntries(terms.getFirst(), first, random.nextBoolean());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scanOfTooManyPrefixesOrLeavesIsSplit(boolean descending) {
+    TestMap map = maps.getFirst();
+    IntStream.range(0, 9000).forEach(word -> map.put(new Posting(word, word * 7 % 50)));
+    IntStream.range(0, 3000).forEach(document -> map.put(new Posting(9000, document)));
+    map.commit();
+    pageSize = 100;
+    assertSelection(List.of(boundWords(0, 0, 8000)), 0, 3000, descending);
+    assertThat(requestCount).isOne();
+    assertSelection(List.of(boundWords(0, 0, 9000)), 0, 3000, descending);
+    assertThat(requestCount).isEqualTo(1 + 2);
+
+    // The limit on leaves is now reached within the keys of one prefix, and between prefixes.
+    leafWeight = 700;
+    pageSize = 500;
+    IntStream.range(1000, 2000).forEach(document -> map.remove(new Posting(9000, document)));
+    map.put(new Posting(9001, 1500));
+    assertSelection(List.of(boundWords(0, 8000, 9002)), 5, 2990, descending);
+    assertThat(requestCount).isGreaterThan(20);
   }
 
   @Test
@@ -202,13 +229,28 @@ class SelectionCursorTest {
   }
 
   private MapView viewMap(long mapIndex) {
-    return MapView.viewTree(
-        oid -> {
-          TreeNode node = maps.get((int) mapIndex).nodes.getNode(oid);
-          leafReadCount += node.isLeaf() ? 1 : 0;
-          return node;
-        },
-        MemoryNodes.ROOT_OID);
+    MapView tree =
+        MapView.viewTree(
+            oid -> {
+              TreeNode node = maps.get((int) mapIndex).nodes.getNode(oid);
+              leafReadCount += node.isLeaf() ? 1 : 0;
+              return node;
+            },
+            MemoryNodes.ROOT_OID);
+    return leafWeight == 1 ? tree : createProxy(MapView.class, tree);
+  }
+
+  /** Forwards to {@code target} and its cursors, and applies {@link #leafWeight}. */
+  private <T> T createProxy(Class<T> type, T target) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(target, arguments);
+          if (result instanceof KeyCursor cursor) {
+            return createProxy(KeyCursor.class, cursor);
+          }
+          return method.getName().equals("getLeafCount") ? leafWeight * (int) result : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static Term createTerm(Random random, int wordCount) {

@@ -145,6 +145,12 @@ public final class QueryBenchmark {
               readPage(
                   selectWords(tx).startingWith(chooseWord(random).substring(0, prefixLength))));
     }
+    measureQuery(
+        "prefix of 1 letter before a date",
+        tx -> readPage(selectLetter(tx).sortValueLessThan(toTime(random.nextInt(articleCount)))));
+    measureQuery(
+        "prefix of 1 letter and section",
+        tx -> readPage(selectLetter(tx).intersect(selectSection(tx))));
   }
 
   private void measureCounts() {
@@ -162,14 +168,21 @@ public final class QueryBenchmark {
                 .limit(PAGE_SIZE)
                 .listDistinctKeys()
                 .size());
-    measureQuery(
-        "countByKey of sections for a word",
-        tx ->
-            articles
-                .select(tx, BY_SECTION)
-                .intersect(selectWords(tx).equalTo(toWord(1000 + random.nextInt(1000))))
-                .countByKey()
-                .size());
+    measureQuery("countByKey of sections for a word", tx -> countKeysForWord(tx, BY_SECTION));
+    measureQuery("countByKey of tags for a word", tx -> countKeysForWord(tx, BY_TAG));
+  }
+
+  /** The word is in about one of 400 articles. */
+  private int countKeysForWord(ObjectSnapshot snapshot, Index<Article, String, ?> index) {
+    return articles
+        .select(snapshot, index)
+        .intersect(selectWords(snapshot).equalTo(toWord(1000 + random.nextInt(1000))))
+        .countByKey()
+        .size();
+  }
+
+  private IndexQuery<Article, String, Void> selectLetter(ObjectSnapshot snapshot) {
+    return selectWords(snapshot).startingWith(chooseWord(random).substring(0, 1));
   }
 
   private IndexQuery<Article, String, String> selectSection(ObjectSnapshot snapshot) {

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that a query selects. An entry's key consists of an index key and a <i>suffix</i>,
@@ -91,6 +92,14 @@ public record EntrySelection(
   /** Returns whether it selects all entries of its keys, rather than some members. */
   public boolean hasOnlyKeyConditions() {
     return filters.isEmpty() && suffixes.lowKey().length == 0 && suffixes.highKey() == null;
+  }
+
+  /** Returns the selection of the filters alone, or null if the condition narrows it further. */
+  public @Nullable EntrySelection findEquivalentFilters() {
+    return filters.isEmpty() || !condition.selectsEveryKey()
+        ? null
+        : new EntrySelection(
+            filters.getFirst(), filters.subList(1, filters.size()), suffixes, Order.BY_SORT_VALUE);
   }
 
   /** Passes the intervals in which a write can change the result to {@code visitor}. */

@@ -76,7 +76,7 @@ public record KeyCondition(
   }
 
   /** Returns the key that {@code entryKey} starts with. */
-  byte[] readKey(byte[] entryKey) {
+  public byte[] readKey(byte[] entryKey) {
     return new PrefixSet.Bounded(KeyInterval.ALL, keyTypes).getPrefix(entryKey);
   }
 

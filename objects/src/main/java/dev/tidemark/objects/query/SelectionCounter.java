@@ -21,16 +21,24 @@ import org.jspecify.annotations.Nullable;
  * Lists the keys of a selection and counts its entries, from a {@link CountMap} where it can.
  *
  * @param isMultiValued whether a member can have several keys, of which a cursor shows one
+ * @param memberCounter counts the keys from the members' values, or returns null
  */
 public record SelectionCounter(
     EntrySelection selection,
     Function<MapHandle, MapReader> maps,
     boolean descending,
-    boolean isMultiValued) {
-  /** Returns the first {@code maxCount} keys that have a selected entry. */
-  public Stream<byte[]> streamKeys(int maxCount) {
-    return (selection.hasOnlyKeyConditions()
-            ? streamAllKeys(maxCount)
+    boolean isMultiValued,
+    Function<EntrySelection, @Nullable NavigableMap<byte[], Long>> memberCounter) {
+  /** Returns the keys of {@link #streamCounts}, and reads less if it has no counters. */
+  public Stream<byte[]> streamKeys(@Nullable MapHandle keyCounts, int maxCount) {
+    if (selection.hasOnlyKeyConditions()) {
+      return keyCounts != null
+          ? streamCounts(keyCounts, maxCount).map(KeyCount::key)
+          : streamAllKeys(maxCount).limit(maxCount);
+    }
+    NavigableMap<byte[], Long> countsByKey = memberCounter.apply(selection);
+    return (countsByKey != null
+            ? streamInOrder(countsByKey).map(KeyCount::key)
             : streamAllKeys(Integer.MAX_VALUE)
                 .filter(key -> streamEntries(key, new FetchHint(1, 0)).findAny().isPresent()))
         .limit(maxCount);
@@ -48,13 +56,9 @@ public record SelectionCounter(
       counts = CountMap.readCounts(maps.apply(keyCounts), keys, descending, createHint(maxCount));
     } else if (selection.hasOnlyKeyConditions() && keys instanceof PrefixSet.Bounded bounded) {
       counts = CountMap.scanCounts(maps.apply(selection.condition().map()), bounded, descending);
-    } else if (!isMultiValued) {
-      counts = groupEntries();
     } else {
-      counts =
-          streamAllKeys(Integer.MAX_VALUE)
-              .map(key -> new KeyCount(key, streamEntries(key, CountMap.SCAN_HINT).count()))
-              .filter(each -> each.count() > 0);
+      NavigableMap<byte[], Long> countsByKey = memberCounter.apply(selection);
+      counts = countsByKey != null ? streamInOrder(countsByKey) : countEntries();
     }
     return counts.limit(maxCount);
   }
@@ -81,12 +85,21 @@ public record SelectionCounter(
         : OptionalLong.empty();
   }
 
-  private Stream<KeyCount> groupEntries() {
+  private Stream<KeyCount> countEntries() {
+    if (isMultiValued) {
+      return streamAllKeys(Integer.MAX_VALUE)
+          .map(key -> new KeyCount(key, streamEntries(key, CountMap.SCAN_HINT).count()))
+          .filter(each -> each.count() > 0);
+    }
     NavigableMap<byte[], Long> countsByKey = new TreeMap<>(Arrays::compareUnsigned);
     CountMap.streamEntries(
             selection.openCursor(maps, List.of(), List.of(), false, CountMap.SCAN_HINT))
         .forEach(
             entry -> countsByKey.merge(selection.condition().readKey(entry.key()), 1L, Long::sum));
+    return streamInOrder(countsByKey);
+  }
+
+  private Stream<KeyCount> streamInOrder(NavigableMap<byte[], Long> countsByKey) {
     return (descending ? countsByKey.descendingMap() : countsByKey)
         .entrySet().stream().map(each -> new KeyCount(each.getKey(), each.getValue()));
   }

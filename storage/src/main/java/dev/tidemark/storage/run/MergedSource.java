@@ -21,11 +21,27 @@ final class MergedSource extends OperationSource {
    */
   void addSource(OperationSource source, long sequence, byte @Nullable [] bound) {
     source.seek(bound);
-    if (source.exhausted) {
-      return;
+    if (!source.exhausted) {
+      source.sequence = sequence;
+      updatePrefix(source);
+      insertSource(source);
+      exposeTop();
     }
-    source.sequence = sequence;
-    updatePrefix(source);
+  }
+
+  /** Removes the sources that their owner has marked as exhausted. */
+  void removeExhaustedSources() {
+    int previousSize = heapSize;
+    heapSize = 0;
+    for (int position = 0; position < previousSize; position++) {
+      if (!heap[position].exhausted) {
+        insertSource(heap[position]);
+      }
+    }
+    exposeTop();
+  }
+
+  private void insertSource(OperationSource source) {
     if (heapSize == heap.length) {
       heap = Arrays.copyOf(heap, 2 * heapSize);
     }
@@ -36,7 +52,6 @@ final class MergedSource extends OperationSource {
       heap[position] = heap[(position - 1) / 2];
     }
     heap[position] = source;
-    exposeTop();
   }
 
   @Override

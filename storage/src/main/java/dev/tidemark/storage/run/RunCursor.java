@@ -111,6 +111,14 @@ final class RunCursor implements KeyCursor {
   }
 
   @Override
+  public void restrictSuffixes(String prefixTypes, KeyInterval suffixes) {
+    if (Terms.isTerm(prefixTypes, interval)) {
+      unopened.restrictRuns(SuffixRange.fromInterval(suffixes), merged);
+      peekedKey = null;
+    }
+  }
+
+  @Override
   public int getLeafCount() {
     return Math.toIntExact(leafCount + visitedKeyCount / KEYS_PER_LEAF);
   }

@@ -14,6 +14,9 @@ final class RunSource extends OperationSource {
   /** The numbers that {@link #fields} has for each operation. */
   private static final int FIELD_COUNT = 3;
 
+  /** Contains those of all its keys. */
+  SuffixRange suffixes = SuffixRange.ALL;
+
   private final RunReader reader;
   private final RunIndex index;
 

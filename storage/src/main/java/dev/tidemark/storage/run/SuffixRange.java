@@ -1,5 +1,6 @@
 package dev.tidemark.storage.run;
 
+import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 
 /**
@@ -9,6 +10,16 @@ import dev.tidemark.tree.TreeEntry;
  */
 record SuffixRange(long min, long max) {
   static final SuffixRange EMPTY = new SuffixRange(-1, 0);
+  static final SuffixRange ALL = new SuffixRange(0, -1);
+
+  /** Returns a range with the first eight bytes of each of {@code suffixes}. */
+  static SuffixRange fromInterval(KeyInterval suffixes) {
+    byte[] low = suffixes.lowKey();
+    byte[] high = suffixes.highKey();
+    return new SuffixRange(
+        readSuffix(low, 0, low.length, 0),
+        high == null ? ALL.max : readSuffix(high, 0, high.length, 0));
+  }
 
   static long readSuffix(byte[] data, int keyOffset, int keyLength, int termLength) {
     return TreeEntry.readPrefix(data, keyOffset + termLength, keyLength - termLength);
@@ -28,6 +39,10 @@ record SuffixRange(long min, long max) {
 
   SuffixRange include(SuffixRange other) {
     return other.equals(EMPTY) ? this : include(other.min).include(other.max);
+  }
+
+  boolean overlaps(SuffixRange other) {
+    return Long.compareUnsigned(min, other.max) <= 0 && Long.compareUnsigned(other.min, max) <= 0;
   }
 
   /** Returns whether all suffixes come before the one with {@code rank}, in the given order. */

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.run;
 
+import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -14,6 +15,10 @@ import java.util.Arrays;
  */
 final class Terms {
   private static final int ZERO_MARKER = 0x20;
+
+  private static final KeyInterval KEYS_WITH_MARKER =
+      new KeyInterval(
+          new byte[] {ZERO_MARKER - 1 - Long.BYTES}, new byte[] {ZERO_MARKER + Long.BYTES + 1});
 
   private Terms() {}
 
@@ -44,6 +49,12 @@ final class Terms {
     return termEnd != null && (highKey == null || KeyInterval.isBelow(termEnd, highKey))
         ? 0
         : length;
+  }
+
+  /** Returns whether the first elements, of {@code types}, are the term of each of {@code keys}. */
+  static boolean isTerm(String types, KeyInterval keys) {
+    return types.equals(EntryField.INTEGER)
+        || (types.equals(EntryField.STRING) && !keys.overlaps(KEYS_WITH_MARKER));
   }
 
   static long computeHash(byte[] data, int offset, int length) {

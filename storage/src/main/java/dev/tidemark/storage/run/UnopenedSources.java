@@ -44,6 +44,9 @@ final class UnopenedSources {
   private final List<RunSource> openedRuns = new ArrayList<>();
   private int batchSize;
 
+  /** A run without one of these is not read. */
+  private SuffixRange neededSuffixes = SuffixRange.ALL;
+
   UnopenedSources(
       RunReader reader, List<TableContents> tables, KeyInterval interval, boolean descending) {
     this.reader = reader;
@@ -103,6 +106,17 @@ final class UnopenedSources {
       } else {
         openRuns(merged, bound);
       }
+    }
+  }
+
+  /** Closes the runs that have none of {@code suffixes}, and opens no other such run. */
+  void restrictRuns(SuffixRange suffixes, MergedSource merged) {
+    neededSuffixes = suffixes;
+    for (RunSource run : openedRuns) {
+      run.exhausted |= !run.suffixes.overlaps(suffixes);
+    }
+    if (openedRuns.removeIf(run -> run.exhausted)) {
+      merged.removeExhaustedSources();
     }
   }
 
@@ -171,7 +185,8 @@ final class UnopenedSources {
     long boundRank = computeBoundRank(bound, Long.MAX_VALUE);
     List<UnopenedRun> batch = new ArrayList<>();
     while (batch.size() < batchSize && candidates.peek() instanceof UnopenedRun run) {
-      if (!run.run.suffixes().isBefore(boundRank, descending)) {
+      SuffixRange suffixes = run.run.suffixes();
+      if (!suffixes.isBefore(boundRank, descending) && suffixes.overlaps(neededSuffixes)) {
         batch.add(run);
       }
       candidates.remove();
@@ -187,6 +202,7 @@ final class UnopenedSources {
       if ((termLength == 0 || index.filter().mayContainTerm(termHash))
           && index.overlaps(interval)) {
         openedRuns.add(new RunSource(reader, index, descending));
+        openedRuns.getLast().suffixes = unopened.run.suffixes();
         openedRuns.getLast().sequence = computeSequence(unopened.level, unopened.index);
       }
     }

@@ -10,11 +10,17 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.MemoryObjectStore;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.EntryField;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.PageSource;
+import dev.tidemark.tree.PrefixSet;
+import dev.tidemark.tree.SelectionCursor;
+import dev.tidemark.tree.TermSource;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.nio.ByteBuffer;
@@ -34,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run map in a store on the heap, as one server applies and reads it. */
@@ -175,6 +182,27 @@ final class RunMapFixture {
               : new KeyInterval(Objects.requireNonNull(page.highKey()), unread.highKey());
     }
     return entries;
+  }
+
+  /** Returns the first entries of the union of the string prefixes in {@code keys}. */
+  List<TreeEntry> readUnion(long tid, KeyInterval keys, MapQuery.Range suffixes, int maxCount) {
+    PageSource pages =
+        new PageSource() {
+          @Override
+          public TreeNode fetchPage(MapQuery query) {
+            return query.readPage(viewMap(tid));
+          }
+
+          @Override
+          public int getPageSize() {
+            return suffixes.maxEntries();
+          }
+        };
+    TermSource term =
+        new TermSource(ROOT_OID, new PrefixSet.Bounded(keys, EntryField.STRING), null);
+    EntryCursor cursor =
+        new SelectionCursor(List.of(term), suffixes.interval(), suffixes.descending(), pages);
+    return Stream.generate(cursor::readNext).takeWhile(Objects::nonNull).limit(maxCount).toList();
   }
 
   List<Long> listExistingOids() {

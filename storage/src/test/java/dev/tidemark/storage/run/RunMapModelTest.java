@@ -14,6 +14,7 @@ import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,6 +40,7 @@ final class RunMapModelTest {
   private final ExecutorService mergeThreads = Executors.newFixedThreadPool(2);
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private Random random = new Random(0);
+  private final Random unionRandom = new Random(0);
   private int memberCount = 1;
 
   @AfterEach
@@ -160,8 +162,39 @@ final class RunMapModelTest {
       case 1, 2 -> checkScan(map, tid, expected, KeyInterval.ofPrefix(createTerm(chooseWord())));
       case 3 -> checkScan(map, tid, expected, KeyInterval.ofPrefix(key));
       case 4, 5, 6 -> checkIntersection(map, tid, expected);
+      case 7, 8 -> checkUnion(map, tid, expected);
       default -> {}
     }
+  }
+
+  /** It draws from a generator of its own, which leaves the writes of each seed unchanged. */
+  private void checkUnion(RunMapFixture map, long tid, NavigableMap<byte[], byte[]> expected) {
+    boolean descending = unionRandom.nextBoolean();
+    String prefix = List.of("word", "word1", "word2", "word3\0").get(unionRandom.nextInt(4));
+    KeyInterval keys = KeyInterval.ofPrefix(prefix.getBytes(StandardCharsets.US_ASCII));
+    int low = unionRandom.nextBoolean() ? 0 : unionRandom.nextInt(memberCount);
+    int high =
+        low + 1 + (unionRandom.nextBoolean() ? memberCount : unionRandom.nextInt(memberCount));
+    NavigableMap<Integer, TreeEntry> entriesByMember = new TreeMap<>();
+    expected
+        .subMap(keys.lowKey(), Objects.requireNonNull(keys.highKey()))
+        .forEach(
+            (key, value) ->
+                entriesByMember.putIfAbsent(
+                    ByteBuffer.wrap(key).getInt(key.length - Integer.BYTES),
+                    new TreeEntry(key, value, new long[0])));
+    NavigableMap<Integer, TreeEntry> selected = entriesByMember.subMap(low, true, high, false);
+    KeyInterval suffixes =
+        new KeyInterval(
+            ByteBuffer.allocate(Integer.BYTES).putInt(low).array(),
+            ByteBuffer.allocate(Integer.BYTES).putInt(high).array());
+    MapQuery.Range range = new MapQuery.Range(suffixes, descending, 1 + unionRandom.nextInt(20));
+
+    assertThat(formatEntries(map.readUnion(tid, keys, range, 30)))
+        .isEqualTo(
+            formatEntries(
+                (descending ? selected.descendingMap() : selected)
+                    .values().stream().limit(30).toList()));
   }
 
   private void checkScan(

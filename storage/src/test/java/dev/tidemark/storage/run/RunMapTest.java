@@ -24,6 +24,7 @@ import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -97,6 +98,39 @@ final class RunMapTest {
     assertThat(countColdLoads(() -> assertThat(findNewest(WORD_COUNT, 3)).isEmpty()))
         .isBetween(
             tableLoadCount + nodeCount + runCount, tableLoadCount + nodeCount + runCount + 1);
+  }
+
+  @Test
+  void unionOfAllWordsReadsOnlyTheRunsOfItsNewestMembers() {
+    map = new RunMapFixture(512, 1 << 24, Runnable::run);
+    addMembers(0, 3000);
+    KeyInterval words = KeyInterval.ofPrefix(new byte[] {'w'});
+    MapQuery.Range newest = new MapQuery.Range(KeyInterval.ALL, true, 3);
+
+    long loadCount =
+        countColdLoads(
+            () ->
+                assertThat(map.readUnion(map.lastTid, words, newest, 3))
+                    .extracting(TreeEntry::key)
+                    .containsExactly(createKey(0, 2999), createKey(0, 2998), createKey(0, 2997)));
+
+    assertThat(loadCount).isLessThan(countColdLoads(this::listKeys) / 3);
+  }
+
+  /** The suffix ranges of runs describe other bytes of such a string's keys. */
+  @Test
+  void unionFindsStringsThatStartLikeAnInteger() {
+    for (int member = 0; member < 3000; member++) {
+      byte[] key = createKey(member % 50, member);
+      key[0] = '!';
+      var _ = map.update(List.of(createPut(key, new byte[0])));
+    }
+    KeyInterval keys = KeyInterval.ofPrefix(new byte[] {'!'});
+    MapQuery.Range oldest = new MapQuery.Range(KeyInterval.ALL, false, 3);
+
+    assertThat(map.readUnion(map.lastTid, keys, oldest, 3))
+        .extracting(entry -> entry.key()[entry.key().length - 1])
+        .containsExactly((byte) 0, (byte) 1, (byte) 2);
   }
 
   @Test
