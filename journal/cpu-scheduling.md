@@ -81,9 +81,23 @@ the collectors took 1.9 to 2.6 cores instead of 0.7, and the server 9 to 11 GB i
 On a third host, 32 loops with unlimited spinning again had 3.1 ms. [Steal time spoiled](figures-0.4.md#later-runs) the direct comparisons of 8 and 16 loops. With 16, `publishing` held 12x for 30 s, with 4.4 / 18 and every answer checked.
 So there are 16, which should halve each loop's utilization. **Whether that restores the tail of `vandel` is not measured.** If it does not, the limit on waiting callers is the other suspect.
 
+## A shorter poll on the servers
+
+At 1x of `vandel` a server's event loop gets a request about every 400 µs, so a poll of 500 µs hardly ever ended. A limit that follows the load was the plan; a shorter fixed one gains as much at both ends.
+Three servers, in one run for each workload, with steps of 7 or 8 s. Each cell has the p99 of renders / edits, and the servers' cores.
+
+| The poll's limit | `vandel`, 1 million objects, 1x | 4x | `publishing`, 10x, with 1.0 to 1.8 cores of steal time |
+|---|---|---|---|
+| 500 µs | 2.9 / 6.5; 4.7. 2.9 / 6.0; 4.6 | 5.2 / 13; 10.3 | With short slices 32 / 74; 11.6 |
+| **150 µs** | 3.2 / 6.5; 3.7. 3.1 / 6.2; 3.6 | 4.3 / 12; 8.9 | 100 µs and short slices: 19 / 46; 10.3 |
+| 50 µs | 3.4 / 6.7; 3.6 | | |
+| No poll, and short slices | 3.5 / 6.5; 3.6 | 6.4 / 13; 7.5 | 38 / 85; 9.7 |
+
+So 150 µs saves a core at 1x, for about 0.2 ms of the render p99. Without any poll the servers save no more there, and near the limit the clients spend what the servers save. Callers that do not spin
+saved nothing at 1x, and had 4.0 ms. The same run's first step, with the JIT compilers still busy, took 8.8 cores in all, and later ones 7.6 before this change and 6.6 after it.
+
 ## What is left
 
-- **A server that stops polling near the limit**, with short slices for its loops. It saves two cores, and had the best step in two comparisons on ZGC, but showed no gain on Shenandoah. Polling helps at low load, so it needs a rule for the switch.
 - **Three servers sometimes stay congested for seconds**, from 8x on, and did so before these changes. Other steps had 4.8 / 28 and 11 / 35 at 8x. In a congested one, thousands of transactions reserve, the median vote waits over 200 ms
   at the primary, and the estimated apply backlog reaches its limit of 50 ms, while 11 to 13 CPUs are idle. The median entry still takes under 2 ms, and the queue before the log 12 ms. So most of the wait is for admission or locks. Once the primary changed.
   [The cause](early-votes.md) was found later.

@@ -24,6 +24,17 @@ Three servers and 100 clients on five cores, at 0.7x, in consecutive steps of 6 
 | Before | 4,904 | 11 | 7 | | 94 | 28 | 37 |
 | After | 4,879 | | | 2 | 3 | 0.1 | 18 |
 
+On 32 cores, at 8x with 400 clients, in consecutive steps of 8 s of about 74,000 votes. The host had much steal time, which affects the p99 but hardly the counts:
+
+| | Excluding all map writes | Refused | Waited for their snapshot | Waited for locks | p99 of that wait, ms | Edit p99, ms | Steal time, cores |
+|---|---|---|---|---|---|---|---|
+| After | | | 258 | 127 | 0.0 | 19 | 0.6 |
+| Before | 273 | 208 | | 3,487 | 86 | 118 | 2.1 |
+| After | | | 79 | 109 | 0.0 | 26 | 2.6 |
+| Before | 34 | 22 | | 851 | 1.4 | 25 | 1.6 |
+
+At 10x and 12x, six further steps saturated the host. Up to 1,611 votes waited for their snapshots, and the p99 of the wait for locks stayed below 4 ms.
+
 ## Options
 
 | Option | Verdict |

@@ -34,7 +34,8 @@ final class ServerEventLoop implements Scheduler {
    */
   private static final int INLINE_PAUSE_FACTOR = 4;
 
-  private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** Covers a caller's next miss. Longer polls mostly await others (journal/cpu-scheduling.md). */
+  private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
 
   /** The thread polls only within this time of an input that polling would have caught. */
   private static final long DENSE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
