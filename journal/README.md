@@ -120,6 +120,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Speed candidates, each by itself](candidates.md)
 - [Scale, tails and idle latency](scale.md)
 - [Long runs, restarts and small machines](steady-state.md)
+- [A fleet of separate hosts](separate-hosts.md)
 - [The three load failures, run at full size](failure-scenarios.md)
 - [The publishing benchmark](publishing-benchmark.md)
 - [Measuring release 0.4: cold, delayed, and against PostgreSQL](figures-0.4.md)
