@@ -59,3 +59,16 @@ the commit thread's samples. Each generation now has a Bloom filter with one has
 
 Two other designs were only estimated. One table of the last TID for each hash adds a cache miss to every recorded key.
 Scanning the recorded key IDs against a filter of the vote needs 8 more bytes a key, and a second code path.
+
+### Off the commit thread
+
+Those 5 ms were for 32 generations. A commit of 20,000 keys fills one by itself, so there were 60, and beside the `map` job on 32 quiet cores the commit thread had 24 stalls a second,
+of 10 ms in the median. That was as long as the commit's apply. Only the newest generation still changes, and the vote holds its locks. So a write of over 2,048 keys is now compared with
+the newest on the commit thread, and with the others on a load thread. [Bug 672](bugs/bug-672-queued-votes-lose-key-memory.md) was found in the same profile.
+
+| CPU time in µs; three alternated runs, very busy host | Before | After |
+|---|---|---|
+| Four bits of one word for each key in the filters, to compare one vote. **Not taken** | 13,200, 13,100, 13,500 | 15,200, 14,400, 9,000 |
+| An exponential instead of a binary search, to intersect two sets of 20,000 packed locks | 553, 415, 394 | 282, 309, 264 |
+
+I had blamed the filters' false positives. The time is in the 1.2 million probes themselves.

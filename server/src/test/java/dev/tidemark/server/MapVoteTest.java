@@ -16,6 +16,7 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.MapChanges;
@@ -46,8 +47,8 @@ class MapVoteTest {
   private static final int NODE_BYTES = NodeLimits.MIN_NODE_BYTES;
   private static final int KEY_COUNT = 600;
 
-  private final ScriptedServer server = new ScriptedServer();
-  private final ScriptedServer.Client client = server.connect();
+  private ScriptedServer server = new ScriptedServer();
+  private ScriptedServer.Client client = server.connect();
 
   @BeforeEach
   void allocateOids() {
@@ -138,6 +139,46 @@ class MapVoteTest {
     server.startNextTerm();
     assertThat(((Refused) standby.getReply(earlyRequest)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
     server.checkCommitMemory();
+  }
+
+  @Test
+  void waitingVoteKeepsTheMemoryOfKeysSinceItsSnapshot() {
+    replaceServer(/* keyMemoryBytes= */ 32 << 10);
+    createMap();
+    Write check = createWrite(changes -> changes.checkCurrent(createRange(0, 1)), Write.BLIND);
+    Vote blocker = client.createVote(false, 0, new long[0], check);
+    client.call(blocker);
+    long waitingRequest = client.submit(createVote(changes -> putKeys(changes, 0, 1)));
+    Vote unsent = createVote(changes -> putKeys(changes, 1, 2));
+
+    for (int count = 0; count < 20; count++) {
+      commit(changes -> putKeys(changes, 2, 200));
+    }
+    client.call(new Finish(blocker.commitId(), 0));
+    assertThat(client.getReply(waitingRequest)).isInstanceOf(Saved.class);
+
+    commit(changes -> putKeys(changes, 2, 200));
+    assertThat(client.call(unsent)).as("a vote below the floor").isInstanceOf(Conflict.class);
+  }
+
+  /** The memory has generations of 32 KiB, so each commit of 1,000 keys starts a new one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void largeWriteConflictsWithAKeyInAnyGenerationAndOnlyWithThat(int laterCommitCount) {
+    replaceServer(/* keyMemoryBytes= */ 1 << 20);
+    createMap();
+    Vote overlapping = createVote(changes -> putKeys(changes, 0, 3_000));
+    Vote adjacent = createVote(changes -> putKeys(changes, 3_000, 6_000));
+    commit(changes -> putKeys(changes, 2_999, 3_000));
+    for (int count = 0; count < laterCommitCount; count++) {
+      commit(changes -> putKeys(changes, 6_000, 7_000));
+    }
+
+    assertThat(client.call(overlapping))
+        .isInstanceOfSatisfying(
+            Conflict.class,
+            conflict -> assertThat(conflict.keys().getFirst().key()).isEqualTo(toKey(2_999)));
+    assertThat(client.call(adjacent)).isInstanceOf(Saved.class);
   }
 
   @Test
@@ -263,6 +304,12 @@ class MapVoteTest {
     Refused refused = (Refused) client.call(client.createCommit(write));
     assertThat(refused.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(refused.reason()).contains(reason);
+  }
+
+  private void replaceServer(int keyMemoryBytes) {
+    server = new ScriptedServer(ServerSettings.DEFAULTS.heapBytes(), keyMemoryBytes / 8);
+    client = server.connect();
+    allocateOids();
   }
 
   private void createMap() {

@@ -130,6 +130,9 @@ final class Votes {
     if (commit.isUndecided()) {
       scheduleWaitExpiry(vote.commitId(), commit.sequence, waitTimeoutNanos);
     }
+    if (commit.isWaiting() && request.size().mapCount() > 0) {
+      commit.snapshotPin = conflictIndex.getRecentKeys().pinAfter(vote.snapshotTid());
+    }
   }
 
   /** Admits the votes that have waited for their snapshots. Call it after each applied entry. */
@@ -247,6 +250,9 @@ final class Votes {
     LockTable.@Nullable Request lockRequest;
     RecentKeys.@Nullable Pin keyPin;
     boolean hasReservation;
+
+    /** Keeps its wait from causing needless conflicts. Null if it did not wait. */
+    RecentKeys.@Nullable Pin snapshotPin;
 
     /** Runs while others get the locks for which it waits. Null until it is blocked. */
     @Nullable ServiceClock lockClock;
@@ -585,6 +591,7 @@ final class Votes {
       earlyVotes.remove(this);
       charge.release();
       conflictIndex.getRecentKeys().unpin(keyPin);
+      conflictIndex.getRecentKeys().unpin(snapshotPin);
       if (lockRequest != null) {
         lockTable.release(lockRequest);
       }

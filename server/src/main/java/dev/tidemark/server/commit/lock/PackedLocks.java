@@ -38,10 +38,17 @@ public final class PackedLocks implements Locks {
       return startOffset + index * strideBytes;
     }
 
-    /** Returns the first index from {@code startIndex} whose ID is at least {@code id}. */
+    /**
+     * Returns the first index from {@code startIndex} whose ID is at least {@code id}. It searches
+     * exponentially, because two arrays of similar lengths advance by only one or two IDs.
+     */
     int findIndex(long id, int startIndex) {
       int low = startIndex;
-      int high = count;
+      int high = startIndex;
+      while (high < count && getId(high) < id) {
+        low = high + 1;
+        high = Math.min(count, low + (high - startIndex));
+      }
       while (low < high) {
         int middle = (low + high) >>> 1;
         if (getId(middle) < id) {

@@ -22,7 +22,7 @@ final class CheckedRoots {
   /** Returns the TID of a recorded write that conflicts with the check at {@code index}, or 0. */
   static long findConflictTid(Vote vote, int index, StoreReader store, RecentKeys recentKeys) {
     return isRoot(vote, index, store) && !namesTid(vote, index)
-        ? recentKeys.findConflictTid(createCheck(vote, index), vote.snapshotTid())
+        ? recentKeys.viewAllWrites().findConflictTid(createCheck(vote, index), vote.snapshotTid())
         : 0;
   }
 

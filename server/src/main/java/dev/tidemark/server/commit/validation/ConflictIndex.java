@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * whatever a validation reads under the locks stays true until the commit is applied.
  *
  * <p>{@link VoteValidation} uses only memory: the store's index, and {@link RecentCommits} above
- * their floor. What that leaves open, {@link DiskValidation} decides on another thread while the
- * vote keeps its locks (journal/reference-checks.md).
+ * their floor. What that leaves open or would take long, {@link DiskValidation} decides on another
+ * thread while the vote keeps its locks (journal/reference-checks.md).
  */
 public final class ConflictIndex {
   /** The result of a validation, with the cost of a vote that is not rejected. */
@@ -112,7 +112,11 @@ public final class ConflictIndex {
     boolean belowFloor =
         footprint.deletedOids().length > 0 && footprint.vote().snapshotTid() < floorTid;
     boolean belowKeyFloor = footprint.vote().snapshotTid() < recentKeys.getFloorTid();
+    boolean defersKeys =
+        footprint.maps().stream().anyMatch(RecentKeys::isLarge)
+            && !garbageGuard.isExempt(footprint.vote());
     if (absentTargets.isEmpty()
+        && !defersKeys
         && !belowFloor
         && (!belowKeyFloor || footprint.maps().isEmpty())
         && !CheckedRoots.needsNodes(footprint.vote(), store, recentKeys.getFloorTid())
@@ -123,7 +127,13 @@ public final class ConflictIndex {
       return;
     }
     DiskValidation validation =
-        new DiskValidation(context, footprint, absentTargets, floorTid, belowKeyFloor);
+        new DiskValidation(
+            context,
+            footprint,
+            absentTargets,
+            floorTid,
+            belowKeyFloor,
+            defersKeys ? recentKeys.copyDeferredWrites() : null);
     boolean readsChangeLog =
         belowFloor
             || (belowKeyFloor && footprint.maps().stream().anyMatch(MapFootprint::hasAddition));

@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
@@ -19,8 +20,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checks of one vote that may wait for the disk. They run off the commit scheduler, while the
- * vote holds its locks.
+ * The checks of one vote that may wait for the disk or take long. They run off the commit
+ * scheduler, while the vote holds its locks.
  */
 final class DiskValidation {
   private final ValidationContext context;
@@ -30,6 +31,7 @@ final class DiskValidation {
   private final LongSet absentTargets;
   private final long floorTid;
   private final boolean belowKeyFloor;
+  private final RecentKeys.@Nullable Writes deferredWrites;
 
   /**
    * Prepares the checks.
@@ -37,13 +39,16 @@ final class DiskValidation {
    * @param absentTargets the declared targets of added references that do not exist
    * @param floorTid the commits up to which the validation in memory has not covered
    * @param belowKeyFloor whether the memory of written keys does not reach the snapshot
+   * @param deferredWrites those with which the vote's large map writes are not compared yet
    */
   DiskValidation(
       ValidationContext context,
       Footprint footprint,
       LongSet absentTargets,
       long floorTid,
-      boolean belowKeyFloor) {
+      boolean belowKeyFloor,
+      RecentKeys.@Nullable Writes deferredWrites) {
+    this.deferredWrites = deferredWrites;
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
     this.store = context.store();
@@ -59,7 +64,10 @@ final class DiskValidation {
     CommitCost cost = knownCost;
     PrimaryReply rejection;
     try {
-      rejection = GrantValidation.findRefusal(footprint, context, versions);
+      rejection = findDeferredKeyConflict();
+      if (rejection == null) {
+        rejection = GrantValidation.findRefusal(footprint, context, versions);
+      }
       if (rejection == null) {
         rejection = findReferenceToDeletedObject();
       }
@@ -81,6 +89,21 @@ final class DiskValidation {
     // The reads are at or above the snapshot, and are arbitrary if the horizon has passed them.
     Refused tooOld = context.state().get().findSnapshotError(vote.snapshotTid());
     return new ConflictIndex.Verdict(tooOld != null ? tooOld : rejection, cost);
+  }
+
+  private @Nullable Conflict findDeferredKeyConflict() {
+    for (MapFootprint map : footprint.maps()) {
+      if (deferredWrites == null || !RecentKeys.isLarge(map) || map.write().action().isCreate()) {
+        continue;
+      }
+      long tid = deferredWrites.findConflictTid(map, vote.snapshotTid());
+      if (tid > vote.snapshotTid()) {
+        byte[] key = deferredWrites.findConflictKey(map, vote.snapshotTid(), tid);
+        List<MapKey> keys = key == null ? List.of() : List.of(new MapKey(map.rootOid(), key));
+        return new Conflict(new long[] {map.rootOid()}, new long[] {tid}, false, tid, keys);
+      }
+    }
+    return null;
   }
 
   private @Nullable PrimaryReply findMapRejection() {

@@ -6,10 +6,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * however far back the memory reaches. A vote that has queued for seconds searches them all, so
  * each has a Bloom filter that spares most of those cache misses (journal/key-validation.md).
  *
- * <p>A {@link Pin} keeps the floor down for a long transaction, up to a larger bound. Generations
- * then grow with the memory, so that their number stays small.
+ * <p>A {@link Pin} keeps the floor down for a long transaction or a waiting vote, up to a larger
+ * bound. Generations then grow with the memory, so that their number stays small.
  */
 public final class RecentKeys {
   private static final int GENERATION_COUNT = 32;
+
+  /** Searching all generations for this many keys takes about a millisecond. */
+  private static final int MAX_INLINE_KEY_COUNT = 2048;
 
   /** A key's ID and TID in a hash table that is half full. */
   private static final int KEY_BYTES = 32;
@@ -37,9 +41,11 @@ public final class RecentKeys {
   /** Keeps the writes after {@code tid}. Equal only to itself. */
   public static final class Pin {
     private final long tid;
+    private final long sequence;
 
-    private Pin(long tid) {
+    private Pin(long tid, long sequence) {
       this.tid = tid;
+      this.sequence = sequence;
     }
   }
 
@@ -87,15 +93,80 @@ public final class RecentKeys {
     }
   }
 
+  /** The writes of consecutive generations. Only the newest generation still changes. */
+  static final class Writes {
+    private final Iterable<Generation> generations;
+
+    private Writes(Iterable<Generation> generations) {
+      this.generations = generations;
+    }
+
+    /**
+     * Returns the TID of a recorded write after the snapshot that {@code map} conflicts with, or 0.
+     */
+    long findConflictTid(MapFootprint map, long snapshotTid) {
+      for (Generation generation : generations) {
+        if (generation.lastTid <= snapshotTid) {
+          break;
+        }
+        MapHistory history = generation.maps.get(map.rootOid());
+        if (history == null || history.lastTid <= snapshotTid) {
+          continue;
+        }
+        if (map.writesEveryKey() || history.everyKeyTid > snapshotTid) {
+          return history.lastTid;
+        }
+        long tid =
+            Math.max(
+                findKeyConflict(generation, history, map, snapshotTid),
+                findRangeConflict(history, map, snapshotTid));
+        if (tid > snapshotTid) {
+          return tid;
+        }
+      }
+      return 0;
+    }
+
+    /**
+     * Returns a key on which {@code map} conflicts with the write at {@code conflictTid}, a result
+     * of {@link #findConflictTid}. Returns null if either of them wrote the whole map.
+     */
+    byte @Nullable [] findConflictKey(MapFootprint map, long snapshotTid, long conflictTid) {
+      for (Generation generation : generations) {
+        if (generation.lastTid < conflictTid) {
+          break;
+        }
+        MapHistory history = generation.maps.get(map.rootOid());
+        if (history == null) {
+          continue;
+        }
+        for (int index = 0; index < map.keyIds().length; index++) {
+          if (findKeyTid(generation, history, map, index, snapshotTid) == conflictTid) {
+            return map.write().operations().getKey(index);
+          }
+        }
+        for (RecordedWrite write : history.writes.reversed()) {
+          if (write.tid() == conflictTid) {
+            return map.write().findCheckedKey(write.operations());
+          }
+        }
+      }
+      return null;
+    }
+  }
+
   private final long capacityBytes;
   private final long pinnedCapacityBytes;
 
-  /** In ascending TID order. */
-  private final SequencedSet<Pin> pins = new LinkedHashSet<>();
+  private final SequencedSet<Pin> pins =
+      new TreeSet<>(
+          Comparator.<Pin>comparingLong(pin -> pin.tid).thenComparingLong(pin -> pin.sequence));
 
   private final Deque<Generation> generations = new ArrayDeque<>();
+  private final Writes allWrites = new Writes(generations);
   private long sizeBytes;
   private long floorTid;
+  private long pinCount;
 
   RecentKeys(long capacityBytes, long pinnedCapacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -103,10 +174,12 @@ public final class RecentKeys {
     addGeneration(new Generation(0, capacityBytes / GENERATION_COUNT));
   }
 
-  /** Keeps the writes after {@code tid}, which does not descend from call to call. */
+  /** Keeps the writes after {@code tid}, unless some of them are dropped already. */
   public Pin pinAfter(long tid) {
-    Pin pin = new Pin(tid);
-    pins.add(pin);
+    Pin pin = new Pin(tid, pinCount++);
+    if (tid >= floorTid) {
+      pins.add(pin);
+    }
     return pin;
   }
 
@@ -167,57 +240,24 @@ public final class RecentKeys {
     history.everyKeyTid = Math.max(history.everyKeyTid, tid);
   }
 
-  /**
-   * Returns the TID of a recorded write after the snapshot that {@code map} conflicts with, or 0.
-   */
-  long findConflictTid(MapFootprint map, long snapshotTid) {
-    for (Generation generation : generations) {
-      if (generation.lastTid <= snapshotTid) {
-        break;
-      }
-      MapHistory history = generation.maps.get(map.rootOid());
-      if (history == null || history.lastTid <= snapshotTid) {
-        continue;
-      }
-      if (map.writesEveryKey() || history.everyKeyTid > snapshotTid) {
-        return history.lastTid;
-      }
-      long tid =
-          Math.max(
-              findKeyConflict(generation, history, map, snapshotTid),
-              findRangeConflict(history, map, snapshotTid));
-      if (tid > snapshotTid) {
-        return tid;
-      }
-    }
-    return 0;
+  /** Returns all recorded writes, for the commit scheduler. */
+  Writes viewAllWrites() {
+    return allWrites;
   }
 
-  /**
-   * Returns a key on which {@code map} conflicts with the write at {@code conflictTid}, a result of
-   * {@link #findConflictTid}. Returns null if either of them wrote the whole map.
-   */
-  byte @Nullable [] findConflictKey(MapFootprint map, long snapshotTid, long conflictTid) {
-    for (Generation generation : generations) {
-      if (generation.lastTid < conflictTid) {
-        break;
-      }
-      MapHistory history = generation.maps.get(map.rootOid());
-      if (history == null) {
-        continue;
-      }
-      for (int index = 0; index < map.keyIds().length; index++) {
-        if (findKeyTid(generation, history, map, index, snapshotTid) == conflictTid) {
-          return map.write().operations().getKey(index);
-        }
-      }
-      for (RecordedWrite write : history.writes.reversed()) {
-        if (write.tid() == conflictTid) {
-          return map.write().findCheckedKey(write.operations());
-        }
-      }
-    }
-    return null;
+  /** Returns the writes with which the commit scheduler itself compares {@code map}. */
+  Writes viewInlineWrites(MapFootprint map) {
+    return isLarge(map) ? new Writes(List.of(generations.getFirst())) : allWrites;
+  }
+
+  /** Returns the writes that {@link #viewInlineWrites} omits. Any thread may search them. */
+  Writes copyDeferredWrites() {
+    return new Writes(generations.stream().skip(1).toList());
+  }
+
+  /** Returns whether {@code map} must be compared with {@link #copyDeferredWrites} too. */
+  static boolean isLarge(MapFootprint map) {
+    return map.keyIds().length > MAX_INLINE_KEY_COUNT;
   }
 
   private static long findKeyConflict(

@@ -144,13 +144,14 @@ final class VoteValidation {
     // The kind is read first, so that a delete in between shows as a delete.
     ObjectKind kind = store.getCurrentKind(rootOid);
     long rootTid = store.getCurrentTid(rootOid);
-    long conflictTid = Math.max(-rootTid, recentKeys.findConflictTid(map, vote.snapshotTid()));
+    RecentKeys.Writes writes = recentKeys.viewInlineWrites(map);
+    long conflictTid = Math.max(-rootTid, writes.findConflictTid(map, vote.snapshotTid()));
     if (footprint.deletesObject(rootOid)) {
       conflictTid = Math.max(conflictTid, recentCommits.findReferenceTid(rootOid));
     }
     if (conflictTid > vote.snapshotTid()) {
       addConflict(rootOid, conflictTid);
-      addConflictKey(map, conflictTid);
+      addConflictKey(writes, map, conflictTid);
     }
     if (rootTid < 0) {
       return new Refused(
@@ -217,9 +218,9 @@ final class VoteValidation {
     }
   }
 
-  private void addConflictKey(MapFootprint map, long conflictTid) {
+  private void addConflictKey(RecentKeys.Writes writes, MapFootprint map, long conflictTid) {
     if (conflictKeys.size() < MapKey.MAX_KEYS_PER_CONFLICT) {
-      byte[] key = recentKeys.findConflictKey(map, vote.snapshotTid(), conflictTid);
+      byte[] key = writes.findConflictKey(map, vote.snapshotTid(), conflictTid);
       if (key != null) {
         conflictKeys.add(new MapKey(map.rootOid(), key));
       }

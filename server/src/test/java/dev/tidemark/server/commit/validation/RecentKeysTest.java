@@ -29,7 +29,8 @@ class RecentKeysTest {
       boolean expected =
           IntStream.range(snapshotTid, history.size())
               .anyMatch(index -> vote.conflictsWith(history.get(index)));
-      boolean actual = recentKeys.findConflictTid(vote.footprint(), snapshotTid) > snapshotTid;
+      boolean actual =
+          recentKeys.viewAllWrites().findConflictTid(vote.footprint(), snapshotTid) > snapshotTid;
       if (actual || snapshotTid >= recentKeys.getFloorTid()) {
         assertThat(actual).as("step %s", step).isEqualTo(expected);
       }
@@ -66,8 +67,8 @@ class RecentKeysTest {
     MapFootprint vote =
         MapFootprint.createFromWrite(7, false, history.getFirst().footprint().write());
 
-    assertThat(recentKeys.findConflictTid(vote, 19)).isEqualTo(20);
-    assertThat(recentKeys.findConflictTid(vote, 20)).isZero();
+    assertThat(recentKeys.viewAllWrites().findConflictTid(vote, 19)).isEqualTo(20);
+    assertThat(recentKeys.viewAllWrites().findConflictTid(vote, 20)).isZero();
   }
 
   private void recordWrites(RecentKeys recentKeys, int count) {
