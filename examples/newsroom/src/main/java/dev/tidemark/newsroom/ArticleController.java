@@ -1,20 +1,12 @@
 package dev.tidemark.newsroom;
 
-import dev.tidemark.objects.Included;
-import dev.tidemark.objects.IndexQuery;
 import dev.tidemark.objects.IndexedCollection;
 import dev.tidemark.objects.Member;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
-import dev.tidemark.objects.Page;
-import dev.tidemark.objects.Words;
 import dev.tidemark.spring.TidemarkTransactions;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
 import org.springframework.http.HttpHeaders;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
@@ -30,14 +22,9 @@ import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.server.ResponseStatusException;
 
-/** Publishes, edits, lists and counts articles. */
+/** Publishes, shows and edits articles. */
 @RestController
 public class ArticleController {
-  /** One page of a list. Any web server continues it with {@code after=nextToken}. */
-  public record TeaserPage(List<Article.Teaser> teasers, @Nullable String nextToken) {}
-
-  private static final int PAGE_SIZE = 20;
-
   private final ObjectDatabase database;
   private final TidemarkTransactions transactions;
   private final IndexedCollection<Article> articles;
@@ -51,11 +38,18 @@ public class ArticleController {
     this.articles = articles;
   }
 
+  /** Returns the size of the article's section. The inner {@code read} sees the insert. */
   @PostMapping("/articles")
   @ResponseStatus(HttpStatus.CREATED)
   @Transactional(label = "publish")
-  public void publishArticle(@RequestBody Article article) {
+  public long publishArticle(@RequestBody Article article) {
     articles.insert(transactions.getTransaction(), article);
+    return database.read(
+        snapshot ->
+            articles
+                .select(snapshot, Article.BY_SECTION)
+                .equalTo(article.section())
+                .countEntries());
   }
 
   /** The ETag is the article's version. With {@code atLeast}, an editor sees an own edit. */
@@ -76,53 +70,21 @@ public class ArticleController {
   public ResponseEntity<Void> editTitle(
       @PathVariable String slug,
       @RequestHeader(HttpHeaders.IF_MATCH) String entityTag,
+      @RequestParam(defaultValue = "") String reason,
       @RequestBody String title) {
     long version = Long.parseLong(entityTag.replace("\"", ""));
     long newVersion =
-        database.run(
+        database.runAtLeast(
+            version,
             (ObjectTransaction transaction) -> {
               Member<Article> article = findArticle(transaction, slug);
               return transaction
                   .setIfCurrent(article.reference(), version, article.value().withTitle(title))
                   .setLabel("edit")
+                  .setMetadata(reason.getBytes(StandardCharsets.UTF_8))
                   .commit();
             });
     return ResponseEntity.noContent().eTag(Long.toString(newVersion)).build();
-  }
-
-  /** Lists the newest articles that meet all given conditions, in one round trip. */
-  @GetMapping("/articles")
-  @Transactional(readOnly = true)
-  public TeaserPage listArticles(
-      @RequestParam Optional<String> section,
-      @RequestParam Optional<String> author,
-      @RequestParam Optional<String> words,
-      @RequestParam Optional<Instant> since,
-      @RequestParam(defaultValue = "") String after) {
-    ObjectSnapshot snapshot = transactions.getSnapshot();
-    IndexQuery<Article, String, Article.Teaser> query =
-        articles.select(snapshot, Article.BY_SECTION).orderBySortValue();
-    query = section.map(query::equalTo).orElse(query);
-    query = since.map(query::sortValueAtLeast).orElse(query);
-    if (author.isPresent()) {
-      query = query.intersect(articles.select(snapshot, Article.BY_AUTHOR).equalTo(author.get()));
-    }
-    if (words.isPresent()) {
-      query =
-          query.intersect(
-              articles.select(snapshot, Article.BY_WORD).withAllKeys(Words.splitText(words.get())));
-    }
-    Page<Included<Article, Article.Teaser>> page =
-        query.descending().after(after).limit(PAGE_SIZE).listIncludedPage();
-    return new TeaserPage(
-        page.getItems().stream().map(Included::value).toList(), page.getNextToken());
-  }
-
-  /** Reads one counter for each section. */
-  @GetMapping("/sections")
-  @Transactional(readOnly = true)
-  public Map<String, Long> countBySection() {
-    return articles.select(transactions.getSnapshot(), Article.BY_SECTION).countByKey();
   }
 
   private Member<Article> findArticle(ObjectSnapshot snapshot, String slug) {

@@ -30,7 +30,7 @@ public class CommentController {
 
   @PostMapping
   @ResponseStatus(HttpStatus.CREATED)
-  @Transactional
+  @Transactional(label = "comment")
   public void postComment(@PathVariable String slug, @RequestBody String text) {
     comments.insert(transactions.getTransaction(), new Comment(slug, Instant.now(), text));
   }

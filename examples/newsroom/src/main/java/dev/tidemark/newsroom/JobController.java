@@ -36,6 +36,6 @@ public class JobController {
   public long deleteSection(@PathVariable String section) {
     return database
         .read(snapshot -> articles.select(snapshot, Article.BY_SECTION).equalTo(section))
-        .deleteAll();
+        .deleteAll(progress -> LOG.info("Deleting a section: {}", progress));
   }
 }

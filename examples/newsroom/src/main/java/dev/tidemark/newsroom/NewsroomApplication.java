@@ -25,13 +25,16 @@ public class NewsroomApplication {
 
   @Bean
   IndexedCollection<Article> articles(ObjectDatabase database) {
-    return database.openCollection(
-        "articles",
-        Article.class,
-        Article.BY_SLUG,
-        Article.BY_SECTION,
-        Article.BY_AUTHOR,
-        Article.BY_WORD);
+    IndexedCollection<Article> articles =
+        database.openCollection(
+            "articles",
+            Article.class,
+            Article.BY_SLUG,
+            Article.BY_SECTION,
+            Article.BY_AUTHOR,
+            Article.BY_WORD);
+    articles.buildMemberCount();
+    return articles;
   }
 
   @Bean

@@ -32,17 +32,18 @@ class NewsroomTest {
 
   @Autowired private EmbeddedServer server;
   @Autowired private ArticleController articles;
+  @Autowired private ListController lists;
   @Autowired private JobController jobs;
 
   @Test
   void aConflictIsRetriedAndAStaleFormIsNot() {
     server.injectConflict();
     articles.publishArticle(new Article("tide", "news", "ann", Instant.EPOCH, "Tide", "It rains."));
-    assertThat(articles.countBySection()).isEqualTo(Map.of("news", 1L));
+    assertThat(lists.getSummary().sections()).isEqualTo(Map.of("news", 1L));
 
     String entityTag = articles.getArticle("tide", 0).getHeaders().getETag();
     assertThat(jobs.appendToTitles("first", "!")).isEqualTo(1);
-    assertThatThrownBy(() -> articles.editTitle("tide", entityTag, "Low tide"))
+    assertThatThrownBy(() -> articles.editTitle("tide", entityTag, "", "Low tide"))
         .isInstanceOf(StaleVersionException.class);
   }
 }
