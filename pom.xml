@@ -44,7 +44,9 @@
     <errorprone.test>${errorprone.common} -Xep:NullAway:OFF</errorprone.test>
     <!-- bin/test runs each module's tests in a Maven process of its own. -->
     <tidemark.testedPackage>dev/tidemark</tidemark.testedPackage>
-    <forkCount>0.07C</forkCount>
+    <forkCount>0.1C</forkCount>
+    <!-- Whether the methods of a class with @Execution(CONCURRENT) run on one thread for every seven cores. -->
+    <tidemark.concurrentMethods>false</tidemark.concurrentMethods>
   </properties>
 
   <dependencyManagement>
@@ -338,6 +340,10 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.parallel.enabled>${tidemark.concurrentMethods}</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.config.dynamic.factor>0.143</junit.jupiter.execution.parallel.config.dynamic.factor>
+            <!-- In JUnit's ForkJoinPool, a test's parallel streams would have only those threads. -->
+            <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>
           </systemPropertyVariables>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

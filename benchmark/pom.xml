@@ -9,10 +9,6 @@
   </parent>
   <artifactId>tidemark-benchmark</artifactId>
 
-  <properties>
-    <forkCount>0.1C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -11,6 +11,7 @@
 
   <properties>
     <forkCount>0.13C</forkCount>
+    <tidemark.concurrentMethods>true</tidemark.concurrentMethods>
   </properties>
 
   <dependencies>

@@ -10,7 +10,8 @@
   <artifactId>tidemark-operations</artifactId>
 
   <properties>
-    <forkCount>0.19C</forkCount>
+    <forkCount>0.27C</forkCount>
+    <tidemark.concurrentMethods>true</tidemark.concurrentMethods>
   </properties>
 
   <dependencies>

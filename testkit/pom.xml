@@ -10,7 +10,8 @@
   <artifactId>tidemark-testkit</artifactId>
 
   <properties>
-    <forkCount>0.1C</forkCount>
+    <forkCount>0.14C</forkCount>
+    <tidemark.concurrentMethods>true</tidemark.concurrentMethods>
   </properties>
 
   <dependencies>

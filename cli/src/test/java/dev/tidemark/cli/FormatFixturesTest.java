@@ -43,6 +43,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,6 +54,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("listFixtures")
 @StartsProcesses
+@Execution(ExecutionMode.CONCURRENT)
 class FormatFixturesTest {
   private static final String RELEASE_WITHOUT_INDEXES = "4bc15b7";
   private static final List<String> UNTYPED_RELEASES = List.of("4bc15b7", "ded1b2f");
@@ -70,6 +74,7 @@ class FormatFixturesTest {
   }
 
   @Test
+  @ResourceLock("fixture ports")
   void theKilledClusterKeepsItsCommitsItsClientsCacheAndItsBackup() throws IOException {
     // The fixture's ports are fixed, so builds that share a machine take turns.
     Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-fixture-ports.lock");

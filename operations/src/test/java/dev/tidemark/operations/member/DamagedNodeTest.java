@@ -30,12 +30,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standalone server with a map whose leaf of {@link #DAMAGED_KEY} is damaged. */
 @StartsProcesses
+@Execution(ExecutionMode.CONCURRENT)
 class DamagedNodeTest {
   private static final int FIRST_KEY = 10_000;
   private static final int DAMAGED_KEY = 20_000;
