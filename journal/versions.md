@@ -28,11 +28,17 @@ The claim notice became a field of every `Pong`, which removed the state of what
 |---|---|
 | An operator's command finalizes an upgrade, as in Kafka | Allows a downgrade after a trial of the whole cluster, but a forgotten step leaves features off |
 | The primary raises the level once every member reports it | Chosen. Leaving one member on the old release gives the trial period. Reports expire after 3 s, since a member that is down may be in a downgrade |
-| Refuse a member below the level in the peers' hello | Not needed: entries are opaque to the log, and the member stops at `RaiseFormatLevel` or at a copy's checkpoint before it reads anything newer |
+| Refuse a member below the level in the peers' hello | Not needed: entries are opaque to the log, and the member stops at `RaiseFormatLevel` or at a copy's checkpoint before it applies anything newer |
 | Keep the level only in the checkpoint | Unsafe. The store may be ahead of the checkpoint, and opening it would misread or discard new records. So apply first writes the level to `identity.toml` |
 | Check the level at each new format of 0.4 | Unnecessary. Members of 0.3 cannot connect, so each primary logs level 3 with its epoch, and is ready only after both |
 
 The level reuses `format_version` in `identity.toml`, which 0.2 and 0.3 already compare with 2. Backups, exports and caches got new
 versions although their layout is unchanged, because they can hold object kinds that 0.3 would misread.
 
-`RollingUpgradeTest` stands in for the next release with a higher maximum level. It shows the mechanism, not a second format.
+## Testing a roll before a next release exists
+
+| Option | Verdict |
+|---|---|
+| This release with a higher maximum level | Shows the reports, the command and the refusals, but nobody writes or reads a second format |
+| A second format in the product, or a seam for one | Code that only a test needs |
+| Compile a few edited sources into a directory that precedes the class path | Chosen. `NextRelease` raises `FormatLevels.MAX` and writes other log entries at that level. Its first run found [bug 680](bugs/bug-680-prefetch-of-a-later-format.md) |

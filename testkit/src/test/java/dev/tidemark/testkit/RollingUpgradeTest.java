@@ -38,19 +38,27 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The next release is this one with a higher maximum format level. */
+/**
+ * A server in this JVM differs only in its maximum format level. A child process is a {@link
+ * NextRelease}.
+ */
 @StartsProcesses
 class RollingUpgradeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int OLD_LEVEL = FormatLevels.MAX;
-  private static final int NEW_LEVEL = OLD_LEVEL + 1;
+  private static final int NEW_LEVEL = NextRelease.FORMAT_LEVEL;
   private static final int SERVER_COUNT = 3;
   private static final int WRITER_COUNT = 3;
+
+  private interface UpgradeSteps {
+    void runSteps(List<Future<?>> writers) throws Exception;
+  }
 
   private final Map<Integer, TidemarkServer> serversById = new HashMap<>();
   private final AtomicLongArray savedCounts = new AtomicLongArray(WRITER_COUNT);
   private volatile boolean stopping;
   private Map<String, String> settingOverrides = Map.of();
+  private List<String> childJvmOptions = List.of();
   private LocalCluster cluster;
 
   @BeforeEach
@@ -58,6 +66,7 @@ class RollingUpgradeTest {
     cluster =
         LocalCluster.builder(directory)
             .serverCount(SERVER_COUNT)
+            .jvmOptions(_ -> childJvmOptions)
             .setting("storage.min_free_space", "0")
             .setting("network.event_loops", "1")
             .create();
@@ -75,45 +84,64 @@ class RollingUpgradeTest {
 
   @Test
   void levelRisesUnderLoadOnceEveryMemberSupportsIt() throws Exception {
-    try (TidemarkClient client = connectClient();
-        ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
-      long[] oids =
-          client.run(
-              transaction -> {
-                return LongStream.rangeClosed(0, WRITER_COUNT)
-                    .map(_ -> transaction.create(encodeCount(0)))
-                    .toArray();
-              });
-      List<Future<?>> writers = new ArrayList<>();
-      try {
-        for (int index = 0; index < WRITER_COUNT; index++) {
-          int writerIndex = index;
-          writers.add(threads.submit(() -> runWriter(oids, writerIndex)));
-        }
-        // The second restart of member 0 is a downgrade, which is possible until the level rises.
-        for (int[] step :
-            new int[][] {{0, NEW_LEVEL}, {1, NEW_LEVEL}, {0, OLD_LEVEL}, {2, NEW_LEVEL}}) {
-          restartServer(step[0], step[1]);
-          waitUntilServingAt(OLD_LEVEL);
-          waitUntilEveryWriterCommits(writers);
-        }
-        await().during(Duration.ofMillis(1500)).atMost(TIMEOUT).until(() -> isServingAt(OLD_LEVEL));
+    runUnderLoad(
+        writers -> {
+          // The second restart of member 0 is a downgrade, which is possible until the level rises.
+          for (int[] step :
+              new int[][] {{0, NEW_LEVEL}, {1, NEW_LEVEL}, {0, OLD_LEVEL}, {2, NEW_LEVEL}}) {
+            restartServer(step[0], step[1]);
+            waitUntilServingAt(OLD_LEVEL);
+            waitUntilEveryWriterCommits(writers);
+          }
+          await()
+              .during(Duration.ofMillis(1500))
+              .atMost(TIMEOUT)
+              .until(() -> isServingAt(OLD_LEVEL));
 
-        restartServer(0, NEW_LEVEL);
-        waitUntilServingAt(NEW_LEVEL);
-        waitUntilEveryWriterCommits(writers);
-      } finally {
-        stopping = true;
-      }
-      for (Future<?> writer : writers) {
-        writer.get();
-      }
-      try (Transaction transaction = client.beginLatest()) {
-        for (int index = 0; index < WRITER_COUNT; index++) {
-          assertThat(readCount(transaction, oids[index])).isEqualTo(savedCounts.get(index));
-        }
-      }
-    }
+          restartServer(0, NEW_LEVEL);
+          waitUntilServingAt(NEW_LEVEL);
+          waitUntilEveryWriterCommits(writers);
+        });
+  }
+
+  @Test
+  void nextReleaseWritesItsFormatOnlyAfterTheLevelRises(@TempDir Path classDirectory)
+      throws Exception {
+    childJvmOptions =
+        List.of("-Xmx384m", "-XX:TieredStopAtLevel=1", NextRelease.compileServer(classDirectory));
+    runUnderLoad(
+        writers -> {
+          for (int memberId = 0; memberId < SERVER_COUNT; memberId++) {
+            assertThat(logContainsText(memberId, NextRelease.ENTRY_HEADER)).isFalse();
+            if (memberId == SERVER_COUNT - 1) {
+              followNextRelease(memberId, writers);
+            }
+            serversById.remove(memberId).close();
+            startChild(memberId);
+            waitUntilEveryWriterCommits(writers);
+          }
+          for (int memberId : cluster.getServerIndexes()) {
+            await()
+                .atMost(TIMEOUT)
+                .ignoreException(NoSuchFileException.class)
+                .until(() -> logContainsText(memberId, NextRelease.ENTRY_HEADER));
+          }
+          // Its replay reads both formats.
+          cluster.killServer(1);
+          startChild(1);
+
+          cluster.stopServer(2);
+          assertThatThrownBy(() -> startServer(2, OLD_LEVEL))
+              .hasMessageContainingAll("The data directory", "has format level " + NEW_LEVEL);
+          FileTrees.deleteTree(cluster.getDataDirectory(2));
+          Files.createDirectory(cluster.getDataDirectory(2));
+          startServer(2, OLD_LEVEL);
+          assertThat(serversById.get(2).getFailure().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+              .hasMessageContainingAll("The cluster", "has format level " + NEW_LEVEL);
+          serversById.remove(2).close();
+          startChild(2);
+          waitUntilEveryWriterCommits(writers);
+        });
   }
 
   @Test
@@ -172,6 +200,57 @@ class RollingUpgradeTest {
 
     restartServer(2, NEW_LEVEL);
     waitUntilServingAt(NEW_LEVEL);
+  }
+
+  /** Runs {@code steps} while the writers commit, and then checks that every commit is saved. */
+  private void runUnderLoad(UpgradeSteps steps) throws Exception {
+    try (TidemarkClient client = connectClient();
+        ExecutorService threads = Executors.newFixedThreadPool(WRITER_COUNT)) {
+      long[] oids =
+          client.run(
+              transaction -> {
+                return LongStream.rangeClosed(0, WRITER_COUNT)
+                    .map(_ -> transaction.create(encodeCount(0)))
+                    .toArray();
+              });
+      List<Future<?>> writers = new ArrayList<>();
+      try {
+        for (int index = 0; index < WRITER_COUNT; index++) {
+          int writerIndex = index;
+          writers.add(threads.submit(() -> runWriter(oids, writerIndex)));
+        }
+        steps.runSteps(writers);
+      } finally {
+        stopping = true;
+      }
+      for (Future<?> writer : writers) {
+        writer.get();
+      }
+      try (Transaction transaction = client.beginLatest()) {
+        for (int index = 0; index < WRITER_COUNT; index++) {
+          assertThat(readCount(transaction, oids[index])).isEqualTo(savedCounts.get(index));
+        }
+      }
+    }
+  }
+
+  /**
+   * Makes a server of the next release the primary of {@code memberId}, which must apply its
+   * entries.
+   */
+  private void followNextRelease(int memberId, List<Future<?>> writers) throws IOException {
+    while (cluster.findPrimary().isEmpty()) {
+      restartServer(memberId, OLD_LEVEL);
+      waitUntilServingAt(OLD_LEVEL);
+    }
+    waitUntilEveryWriterCommits(writers);
+    assertThat(logContainsText(memberId, NextRelease.ENTRY_HEADER)).isFalse();
+    waitUntilServingAt(OLD_LEVEL);
+  }
+
+  private void startChild(int memberId) {
+    cluster.startServer(memberId);
+    cluster.awaitServing(memberId);
   }
 
   /** Commits until each running server has deleted or reused its current log segment. */

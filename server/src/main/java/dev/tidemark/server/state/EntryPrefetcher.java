@@ -2,6 +2,7 @@ package dev.tidemark.server.state;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -123,11 +124,23 @@ public final class EntryPrefetcher {
     // Apply reads the nodes of a staged commit itself, also in parallel.
     writes =
         new UnreadWrites(
-            EntryCodec.decode(entry.bytes()).commands().stream()
+            decodeCommands(entry.bytes()).stream()
                 .filter(Command.Commit.class::isInstance)
                 .flatMap(command -> ((Command.Commit) command).mutations().stream())
                 .toList()
                 .iterator());
     return writes;
+  }
+
+  /**
+   * Returns no command for an entry that this release cannot decode. Apply then stops at the {@link
+   * Command.RaiseFormatLevel} before it, or reports the entry itself.
+   */
+  private static List<Command> decodeCommands(byte[] entry) {
+    try {
+      return EntryCodec.decode(entry).commands();
+    } catch (RuntimeException _) {
+      return List.of();
+    }
   }
 }

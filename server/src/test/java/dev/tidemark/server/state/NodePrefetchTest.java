@@ -136,6 +136,20 @@ class NodePrefetchTest {
   }
 
   @Test
+  void readingAheadSkipsAnEntryOfALaterFormat() {
+    restartServer(1 << 26);
+    Command.Commit commit = logCommit(createWrites(1, 100));
+    byte[] laterEntry = EntryCodec.encode(new Entry(1, commit.tid(), List.of(commit)));
+    laterEntry[0]++;
+
+    assertThat(prefetcher.offerEntry(commit.tid(), laterEntry)).isTrue();
+    assertThat(disk.parallelLoadCount).isZero();
+
+    announceCommit(logCommit(createWrites(1, 100)));
+    assertThat(disk.parallelLoadCount).isPositive();
+  }
+
+  @Test
   void aDamagedNodeFailsAVoteButNotReadingAhead() {
     restartServer(1 << 26);
     disk.isDamaged = true;
