@@ -11,11 +11,21 @@ of `client.core` and `client.cache` were reachable from applications.
 | `client.core` | 21 classes around `Session`, `Link` and `Operation` | `session` holds it; `read` and `commit` lie above, and `core` above those |
 | `server.node` | 4 classes around `DataDirectory` | `directory`, `replica`, `status` and `node` |
 | `benchmark.command` | Commands and their options | The options moved to `setup` |
-| `objects` | 58 classes, API and implementation together | Not split, except for seven leaf classes in `codec` |
+| `objects` | 58 classes, API and implementation together | Split later; see below |
 
-`objects` cannot be split by moves. Its API types are classes, whose package-private members the codecs and indexes use, and the codecs
-need `Ref`, `Bytes` and `SchemaException`. Moving them would make those members public in the exported package. The API must first
-become interfaces, as the client's is.
+**`objects`** could not be split by moves alone, and grew to 126 files. Its API types are classes, whose package-private members the codecs
+used, and the codecs need `Ref`, `Bytes` and `SchemaException`. These changes let 50 files move into six packages:
+
+| Dependency | Replacement |
+|---|---|
+| `Words` and `UnknownFields` held their implementation | Facades of `TokenizedText` and `RetainedFields` |
+| Codecs read the array of `Bytes` | Method handles in `ByteArrays`. A public accessor would make shared objects mutable, and a copy would cost every load |
+| `Codecs` constructed the codec of a sorted map, which holds codecs | The annotation `HandleCodec` |
+| `ValueSource` and `StoredCollection` took typed snapshots | The client's transaction, and `CountWriter` |
+| Codecs use the API's values and annotations | `ArchitectureTest` treats those nine types as a package of their own |
+
+The writers of members, index builds, bulk jobs and feeds stay beside the API: they use the package-private members of `ObjectTransaction`,
+which would first have to become an interface. Stored records do not depend on their package, because each has a `@StoredType(name)`.
 
 **The client's API and its implementation** need each other: the implementation throws the API's exceptions, and
 `TidemarkClient.builder()` must construct it. Documented names stay in `dev.tidemark.client`.
@@ -33,5 +43,5 @@ name the unnamed module. Tests compile and run on the class path; `Documentation
 **What failed.** The first split put `ServerCounters` beside `ServerEnvironment`, which made a new cycle with `server.state`. The whole
 test class path does not work as a module path, because the server's libraries do not resolve together.
 
-**Left.** `doom`, `replaceWithMap`, `enterCall`, `runProtectedWrites`, `getOrCreateAttachment` and `NodeCache` serve only `objects`, but
-are still in the exported API.
+**Internal methods.** `doom`, `replaceWithMap`, `enterCall` and the like are in `client.internal`, which is exported only to `objects`. `NodeCache` stays in
+the API: every program that calls the documented `openMap` of 0.3 names it, and removing it would gain those programs nothing.

@@ -9,6 +9,7 @@ import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.ChangeFeed;
 import dev.tidemark.objects.Index;
 import dev.tidemark.objects.IndexedCollection;
@@ -205,11 +206,12 @@ class AccessCommandTest {
 
       // A member of its own collection, whose header names the other one.
       try (Transaction transaction = service.client.beginLatest()) {
-        transaction.runProtectedWrites(
-            ObjectKind.PROTECTED,
-            () ->
-                transaction.store(
-                    comment.oid(), articleVersion.data(), References.of(commentsOid)));
+        InternalTransaction.fromTransaction(transaction)
+            .runProtectedWrites(
+                ObjectKind.PROTECTED,
+                () ->
+                    transaction.store(
+                        comment.oid(), articleVersion.data(), References.of(commentsOid)));
         transaction.commit();
       }
       try (ObjectSnapshot snapshot = owner.database.beginLatest()) {
@@ -344,9 +346,10 @@ class AccessCommandTest {
   }
 
   private static void storeProtected(Transaction transaction, long oid, long firstReference) {
-    transaction.runProtectedWrites(
-        ObjectKind.PROTECTED,
-        () -> transaction.store(oid, new byte[1], References.of(firstReference)));
+    InternalTransaction.fromTransaction(transaction)
+        .runProtectedWrites(
+            ObjectKind.PROTECTED,
+            () -> transaction.store(oid, new byte[1], References.of(firstReference)));
   }
 
   private static void assertPermissionDenied(Runnable action) {

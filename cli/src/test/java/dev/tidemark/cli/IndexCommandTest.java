@@ -11,6 +11,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.Index;
 import dev.tidemark.objects.IndexedCollection;
 import dev.tidemark.objects.ObjectDatabase;
@@ -73,7 +74,8 @@ class IndexCommandTest {
     byte[] otherData = client.read(tx -> tx.load(oid));
     database.run(tx -> tx.set(members.getFirst(), createPost(0, 0)));
     try (Transaction transaction = client.begin()) {
-      transaction.runProtectedWrites(ObjectKind.PROTECTED, () -> transaction.store(oid, otherData));
+      InternalTransaction.fromTransaction(transaction)
+          .runProtectedWrites(ObjectKind.PROTECTED, () -> transaction.store(oid, otherData));
       transaction.commit();
     }
     assertThat(runIndexCommand(ExitCode.CORRUPTION, "check", "posts"))

@@ -135,12 +135,6 @@ public interface ReadTransaction extends AutoCloseable {
   boolean isCacheAdmissionEnabled();
 
   /**
-   * Makes everything until the result is closed one call, which no other thread's may overlap. A
-   * layer above this one encloses each of its operations in {@code try (var _ = enterCall())}.
-   */
-  CallScope enterCall();
-
-  /**
    * Ends the transaction, and aborts it if it has not committed. During another thread's call it
    * returns at once, and takes effect after that call.
    */

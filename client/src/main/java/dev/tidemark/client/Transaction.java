@@ -3,10 +3,8 @@ package dev.tidemark.client;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
-import dev.tidemark.protocol.ObjectKind;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /**
  * A snapshot plus buffered writes, which its own reads see. Nothing reaches a server before {@link
@@ -93,9 +91,6 @@ public interface Transaction extends ReadTransaction {
    */
   MapHandle createUncachedMap(int maxNodeBytes);
 
-  /** Replaces the plain object that {@code handle} names with an empty map. */
-  Transaction replaceWithMap(MapHandle handle);
-
   @Override
   MapWriter openMap(MapHandle handle, NodeCache cache);
 
@@ -128,12 +123,7 @@ public interface Transaction extends ReadTransaction {
    * @throws UndoRefusedException if another commit has since written their objects or keys, or has
    *     added a reference to an object that they created; or if history no longer has them
    */
-  default UndoSummary undoCommits(long... tids) {
-    return undoCommits(tids, ProtectedRestorer.NONE);
-  }
-
-  /** For the typed layer only. */
-  UndoSummary undoCommits(long[] tids, ProtectedRestorer restorer);
+  UndoSummary undoCommits(long... tids);
 
   /**
    * For an undo whose writes the caller computes. Records that this transaction undoes the commits
@@ -156,22 +146,6 @@ public interface Transaction extends ReadTransaction {
    */
   Transaction setMetadata(byte[] metadata);
 
-  /**
-   * For the typed layer only. Returns the state that all its views of this transaction share, after
-   * creating it with {@code factory} if there is none.
-   */
-  <T> T getOrCreateAttachment(Class<T> type, Supplier<T> factory);
-
-  /** Sets what names objects and keys in the message of a conflict. The typed layer sets one. */
-  void setConflictNamer(ConflictException.SubjectNamer namer);
-
-  /**
-   * For the typed layer and imports only. Runs {@code writes}, which may change the parts of
-   * indexed collections, and must keep their indexes exact. The objects that they store get {@code
-   * kind}.
-   */
-  void runProtectedWrites(ObjectKind kind, Runnable writes);
-
   /** Runs {@code hook} at the start of {@link #commit} or {@link #vote}. It may read and write. */
   Transaction beforeCommit(Runnable hook);
 
@@ -182,9 +156,6 @@ public interface Transaction extends ReadTransaction {
    * client, and must not block. If it throws, the commit fails unsaved.
    */
   Transaction observeCommitIds(Consumer<CommitId> observer);
-
-  /** Makes a later commit or vote fail with a {@link TidemarkException} that has this cause. */
-  void doom(Throwable cause);
 
   /**
    * Runs {@code hook} with the commit's TID, on the committing thread, once the commit is saved.

@@ -7,6 +7,7 @@ import dev.tidemark.client.Priority;
 import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.expression.KeyEvaluator;
 import dev.tidemark.objects.expression.KeyEvaluator.AbsentFieldException;
 import dev.tidemark.objects.index.MemberEntries;
@@ -313,8 +314,9 @@ final class IndexBatches {
       byte[] data = Objects.requireNonNull(object.data());
       References references =
           object.referencesComplete() ? References.of(object.referencedOids()) : References.UNKNOWN;
-      transaction.runProtectedWrites(
-          ObjectKind.PROTECTED, () -> transaction.store(object.oid(), data, references));
+      InternalTransaction.fromTransaction(transaction)
+          .runProtectedWrites(
+              ObjectKind.PROTECTED, () -> transaction.store(object.oid(), data, references));
     }
   }
 

@@ -286,9 +286,9 @@ final class IndexLifecycle {
     MapHandle handle =
         new MapHandle(getRoot(descriptor).oid(), StoredCollection.NODE_BYTES, !isCached);
     transaction
-        .unwrap()
+        .unwrapInternal()
         .runProtectedWrites(
-            ObjectKind.PROTECTED, () -> transaction.unwrap().replaceWithMap(handle));
+            ObjectKind.PROTECTED, () -> transaction.unwrapInternal().replaceWithMap(handle));
     return descriptor;
   }
 

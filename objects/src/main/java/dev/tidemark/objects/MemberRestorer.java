@@ -1,10 +1,11 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.client.ProtectedRestorer;
 import dev.tidemark.client.References;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.client.internal.InternalTransaction;
+import dev.tidemark.client.internal.ProtectedRestorer;
 import dev.tidemark.objects.expression.IndexDefinition;
 import dev.tidemark.objects.expression.KeyEvaluator;
 import dev.tidemark.objects.index.MemberEntries;
@@ -70,15 +71,16 @@ final class MemberRestorer implements ProtectedRestorer {
     byte[] data = target.data();
     References references =
         target.referencesComplete() ? References.of(target.referencedOids()) : References.UNKNOWN;
-    raw.runProtectedWrites(
-        collection != null ? ObjectKind.PROTECTED : target.kind(),
-        () -> {
-          if (data == null) {
-            raw.delete(oid);
-          } else {
-            raw.store(oid, data, references);
-          }
-        });
+    InternalTransaction.fromTransaction(raw)
+        .runProtectedWrites(
+            collection != null ? ObjectKind.PROTECTED : target.kind(),
+            () -> {
+              if (data == null) {
+                raw.delete(oid);
+              } else {
+                raw.store(oid, data, references);
+              }
+            });
   }
 
   @Override

@@ -126,7 +126,7 @@ final class MemberWriter implements ObjectWriter {
     if (after != null && !after.getAbsentNames().isEmpty()) {
       RecordShape.visitValues(value, part -> checkNotRenamed(part, after.getAbsentNames()));
     }
-    transaction.unwrap().runProtectedWrites(ObjectKind.PROTECTED, objectWrite);
+    transaction.unwrapInternal().runProtectedWrites(ObjectKind.PROTECTED, objectWrite);
     transaction.runOrDoom(
         () -> {
           transaction.unwrap().checkCurrent(collection.oid);

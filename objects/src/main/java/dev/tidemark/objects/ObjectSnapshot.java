@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.client.CallScope;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.ObjectNotFoundException;
@@ -8,6 +7,8 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TransactionStatistics;
+import dev.tidemark.client.internal.CallScope;
+import dev.tidemark.client.internal.InternalReadTransaction;
 import dev.tidemark.objects.value.Decoded;
 import dev.tidemark.objects.value.DecodedCache;
 import dev.tidemark.objects.value.TypeFilter;
@@ -46,7 +47,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   private static final int RECENT_ENTRY_COUNT = 16;
 
   final ObjectDatabase database;
-  private final ReadTransaction transaction;
+  private final InternalReadTransaction transaction;
   final long generation;
 
   /** What this transaction decoded last, which the shared cache may not have admitted. */
@@ -60,7 +61,7 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
 
   ObjectSnapshot(ObjectDatabase database, ReadTransaction transaction) {
     this.database = database;
-    this.transaction = transaction;
+    this.transaction = (InternalReadTransaction) transaction;
     generation = transaction.getCacheGeneration();
   }
 
@@ -210,8 +211,9 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   }
 
   /**
-   * See {@link ReadTransaction#enterCall}. It encloses every use of this layer's mutable state, and
-   * the whole of every write, so that no other thread runs between its check and its change.
+   * See {@link InternalReadTransaction#enterCall}. It encloses every use of this layer's mutable
+   * state, and the whole of every write, so that no other thread runs between its check and its
+   * change.
    */
   final CallScope enterCall() {
     return transaction.enterCall();

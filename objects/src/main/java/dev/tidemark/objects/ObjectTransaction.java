@@ -14,6 +14,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoSummary;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.value.Decoded;
 import dev.tidemark.objects.value.ObjectHeader;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectTransaction extends ObjectSnapshot {
   final FieldLossCheck fieldLossCheck;
-  private final Transaction transaction;
+  private final InternalTransaction transaction;
   private final ConflictNames conflictNames;
 
   private final LongOpenHashSet allocatedOids = new LongOpenHashSet(0);
@@ -51,16 +52,20 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   ObjectTransaction(ObjectDatabase database, Transaction transaction) {
     super(database, transaction);
-    this.transaction = transaction;
+    this.transaction = InternalTransaction.fromTransaction(transaction);
     conflictNames = new ConflictNames(database);
-    transaction.setConflictNamer(conflictNames);
+    this.transaction.setConflictNamer(conflictNames);
     fieldLossCheck =
-        transaction.getOrCreateAttachment(
+        this.transaction.getOrCreateAttachment(
             FieldLossCheck.class, () -> new FieldLossCheck(database, transaction));
   }
 
   @Override
   public Transaction unwrap() {
+    return transaction;
+  }
+
+  InternalTransaction unwrapInternal() {
     return transaction;
   }
 

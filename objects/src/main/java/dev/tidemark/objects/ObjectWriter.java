@@ -14,7 +14,7 @@ interface ObjectWriter {
   /** Returns a writer that may replace a protected object, and stores one of {@code kind}. */
   static ObjectWriter createProtected(ObjectKind kind) {
     return (transaction, _, _, objectWrite) ->
-        transaction.unwrap().runProtectedWrites(kind, objectWrite);
+        transaction.unwrapInternal().runProtectedWrites(kind, objectWrite);
   }
 
   /** Returns what the object's header stores. */

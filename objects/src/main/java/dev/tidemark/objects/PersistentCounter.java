@@ -90,7 +90,7 @@ public record PersistentCounter(Ref<Directory> directory) {
               Optional<Cell> cell = transaction.find(claim.cell());
               cell.ifPresent(_ -> transaction.delete(claim.cell()));
             }
-            transaction.unwrap().replaceWithMap(getHandle());
+            transaction.unwrapInternal().replaceWithMap(getHandle());
             summands.forEach(summand -> map.add(KEY, summand));
             return true;
           });

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.index.StoredCollection.State;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import java.lang.reflect.InvocationTargetException;
@@ -237,7 +238,7 @@ class IndexModelTest {
           : (Transaction)
               Proxy.newProxyInstance(
                   getClass().getClassLoader(),
-                  new Class<?>[] {Transaction.class},
+                  new Class<?>[] {InternalTransaction.class},
                   (proxy, method, arguments) -> {
                     try {
                       return method.getName().equals("checkCurrent")

@@ -10,6 +10,7 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.objects.codec.KeyWriter;
 import dev.tidemark.objects.index.StoredCollection;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
@@ -274,7 +275,8 @@ class IndexedCollectionTest {
       writes.add(tx -> tx.store(oid, new byte[] {1}));
       writes.add(tx -> tx.allowDanglingReferences().store(oid, tx.load(oid)));
       writes.add(tx -> tx.delete(oid));
-      writes.add(tx -> tx.replaceWithMap(new MapHandle(oid, 4096)));
+      writes.add(
+          tx -> InternalTransaction.fromTransaction(tx).replaceWithMap(new MapHandle(oid, 4096)));
     }
     for (MapHandle handle :
         List.of(new MemberMap(stored).getHandle(), stored.findIndex("byWord").getHandle())) {
@@ -341,8 +343,12 @@ class IndexedCollectionTest {
         List.of(
             tx -> tx.store(post.oid(), earlier),
             tx -> tx.store(post.oid(), new byte[1]),
-            tx -> tx.replaceWithMap(handle),
-            tx -> tx.replaceWithMap(handle).openMap(handle, NodeCache.NONE).delete(),
+            tx -> InternalTransaction.fromTransaction(tx).replaceWithMap(handle),
+            tx ->
+                InternalTransaction.fromTransaction(tx)
+                    .replaceWithMap(handle)
+                    .openMap(handle, NodeCache.NONE)
+                    .delete(),
             tx -> tx.delete(post.oid()));
     for (Consumer<Transaction> write : writes) {
       try (Transaction transaction = database.getClient().begin()) {

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ReadTransaction;
-import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -52,8 +53,9 @@ class OverlappingCallsTest {
   void everyMethodOfAByteLevelTransactionRefusesAnOverlap() {
     Set<String> threadSafeNames =
         Set.of("getSnapshotTid", "getCacheGeneration", "getClusterId", "doom", "close");
-    for (Method method : Transaction.class.getMethods()) {
-      if (!threadSafeNames.contains(method.getName())) {
+    for (Method method : InternalTransaction.class.getMethods()) {
+      if (!Modifier.isStatic(method.getModifiers())
+          && !threadSafeNames.contains(method.getName())) {
         checkRefusal(method.toString(), tx -> () -> invokeWithDefaults(method, tx.unwrap()));
       }
     }
@@ -117,7 +119,7 @@ class OverlappingCallsTest {
   void closeDuringAnotherCallReleasesTheVoteAfterThatCall() {
     ObjectTransaction tx = database.begin();
     tx.set(post, new Post("changed")).unwrap().vote();
-    try (var _ = tx.unwrap().enterCall()) {
+    try (var _ = tx.unwrapInternal().enterCall()) {
       assertThat(callOnOtherThread(tx::close)).isNull();
       assertThat(tx.get(post).slug()).isEqualTo("changed");
     }

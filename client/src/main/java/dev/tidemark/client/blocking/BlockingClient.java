@@ -21,6 +21,7 @@ import dev.tidemark.client.core.OidClaim;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
@@ -124,7 +125,7 @@ public final class BlockingClient implements TidemarkClient {
   @Override
   public Optional<Reservation> reserve(Transaction conflicted) {
     ReservationPlan plan = new ReservationPlan();
-    try (var _ = conflicted.enterCall()) {
+    try (var _ = InternalTransaction.fromTransaction(conflicted).enterCall()) {
       plan.addAttempt(((BlockingTransaction) conflicted).snapshot, new long[0]);
     }
     return options.reservations() && plan.getLockCount() > 0

@@ -1,6 +1,5 @@
 package dev.tidemark.client.blocking;
 
-import dev.tidemark.client.CallScope;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
@@ -8,13 +7,14 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectReader;
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.TransactionStatistics;
 import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.cache.PinnedVersion;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.internal.CallScope;
+import dev.tidemark.client.internal.InternalReadTransaction;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
@@ -38,7 +38,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Adds waiting to a {@link Snapshot}. Cache hits stay on the calling thread. */
-class BlockingReadTransaction implements ReadTransaction {
+class BlockingReadTransaction implements InternalReadTransaction {
   private static final long[] NO_OIDS = {};
 
   final ClientCore core;

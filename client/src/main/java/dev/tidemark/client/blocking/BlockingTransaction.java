@@ -1,7 +1,6 @@
 package dev.tidemark.client.blocking;
 
 import dev.tidemark.client.BlobUpload;
-import dev.tidemark.client.CallScope;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
@@ -9,7 +8,6 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.Priority;
-import dev.tidemark.client.ProtectedRestorer;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
@@ -17,6 +15,9 @@ import dev.tidemark.client.UndoSummary;
 import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.internal.CallScope;
+import dev.tidemark.client.internal.InternalTransaction;
+import dev.tidemark.client.internal.ProtectedRestorer;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
@@ -35,7 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Adds waiting, argument checks and hooks to a {@link WritableSnapshot}. */
-public final class BlockingTransaction extends BlockingReadTransaction implements Transaction {
+public final class BlockingTransaction extends BlockingReadTransaction
+    implements InternalTransaction {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
 
   final WritableSnapshot snapshot;

@@ -1,7 +1,7 @@
 package dev.tidemark.client.blocking;
 
-import dev.tidemark.client.CallScope;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.internal.CallScope;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.TimeUnit;

@@ -18,7 +18,6 @@ public final class StaticInitializers {
       client.Isolation
       client.NodeCache
       client.Priority
-      client.ProtectedRestorer
       client.References
       client.TidemarkClientBuilder
       client.WaitListener$Cause
@@ -44,6 +43,7 @@ public final class StaticInitializers {
       client.cache.SlotMemory
       client.commit.CommitOperation$Repetition
       client.core.RetryBudget
+      client.internal.ProtectedRestorer
       client.read.ByteLimit
       client.session.ClusterBinding
       client.session.ErrorRecovery

@@ -6,6 +6,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.References;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
@@ -143,15 +144,18 @@ final class ImportTarget {
 
   private long storeMarker(long readTid, byte[] data, ObjectKind kind) {
     Transaction transaction = client.begin().setLabel(ImportMarker.LABEL);
-    transaction.runProtectedWrites(
-        kind, () -> transaction.storeIfCurrent(ImportMarker.OID, readTid, data, References.of()));
+    InternalTransaction.fromTransaction(transaction)
+        .runProtectedWrites(
+            kind,
+            () -> transaction.storeIfCurrent(ImportMarker.OID, readTid, data, References.of()));
     return transaction.commit();
   }
 
   private Transaction beginMarkerDeletion(long markerTid) {
     Transaction transaction = client.beginLatest().setLabel(ImportMarker.LABEL);
-    transaction.runProtectedWrites(
-        ObjectKind.PLAIN, () -> transaction.deleteIfCurrent(ImportMarker.OID, markerTid));
+    InternalTransaction.fromTransaction(transaction)
+        .runProtectedWrites(
+            ObjectKind.PLAIN, () -> transaction.deleteIfCurrent(ImportMarker.OID, markerTid));
     return transaction;
   }
 

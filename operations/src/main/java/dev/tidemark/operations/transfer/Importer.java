@@ -8,6 +8,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ImportTarget.Marker;
@@ -275,8 +276,8 @@ final class Importer {
     }
     References references = object.referencesComplete() ? References.of(oids) : References.UNKNOWN;
     if (kind != ObjectKind.PLAIN) {
-      transaction.runProtectedWrites(
-          kind, () -> transaction.create(object.oid(), data, references));
+      InternalTransaction.fromTransaction(transaction)
+          .runProtectedWrites(kind, () -> transaction.create(object.oid(), data, references));
     } else {
       transaction.create(object.oid(), data, references);
     }

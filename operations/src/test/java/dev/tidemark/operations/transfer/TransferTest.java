@@ -14,6 +14,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchivedObject;
@@ -430,7 +431,8 @@ class TransferTest {
 
     long plainMarkerTid = reader.beginLatest().loadVersion(ImportMarker.OID).startTid();
     Transaction batch = importTarget.beginBatch(plainMarkerTid);
-    batch.runProtectedWrites(ObjectKind.ROOT, () -> batch.create(oid, DATA));
+    InternalTransaction.fromTransaction(batch)
+        .runProtectedWrites(ObjectKind.ROOT, () -> batch.create(oid, DATA));
     assertThatThrownBy(batch::commit).hasMessageContaining("without any object");
   }
 

@@ -15,6 +15,7 @@ import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -149,10 +150,17 @@ class ConditionsTest {
     long newTid = storeText(client, oid, "second");
     MapHandle handle = new MapHandle(oid, 256);
 
-    assertThatThrownBy(client.begin().replaceWithMap(handle).checkCurrent(oid, oldTid)::commit)
+    assertThatThrownBy(
+            InternalTransaction.fromTransaction(client.begin())
+                    .replaceWithMap(handle)
+                    .checkCurrent(oid, oldTid)
+                ::commit)
         .isInstanceOf(ConflictException.class);
     assertThat(readLatestText(client, oid)).isEqualTo("second");
-    assertThat(client.begin().checkCurrent(oid, newTid).replaceWithMap(handle).commit())
+    assertThat(
+            InternalTransaction.fromTransaction(client.begin().checkCurrent(oid, newTid))
+                .replaceWithMap(handle)
+                .commit())
         .isGreaterThan(newTid);
   }
 
@@ -182,7 +190,9 @@ class ConditionsTest {
       case "store" -> transaction.checkCurrent(oid, newTid).store(oid, data);
       case "two stores" -> transaction.store(oid, data).storeIfCurrent(oid, newTid, data);
       case "delete" -> transaction.delete(oid).checkCurrent(oid, newTid);
-      case "map" -> transaction.checkCurrent(oid, newTid).replaceWithMap(new MapHandle(oid, 256));
+      case "map" ->
+          InternalTransaction.fromTransaction(transaction.checkCurrent(oid, newTid))
+              .replaceWithMap(new MapHandle(oid, 256));
       default ->
           transaction.setIsolation(Isolation.SERIALIZABLE).checkCurrent(oid, newTid).create(data);
     }

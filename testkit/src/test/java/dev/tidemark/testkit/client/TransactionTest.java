@@ -23,6 +23,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.client.metrics.ClientMetrics;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.testkit.EmbeddedServer;
@@ -316,7 +317,8 @@ class TransactionTest {
             () ->
                 first.run(
                     transaction -> {
-                      transaction.store(x, encode("x2")).doom(cause);
+                      InternalTransaction.fromTransaction(transaction.store(x, encode("x2")))
+                          .doom(cause);
                     }))
         .hasCause(cause);
     assertThat(readLatestText(second, x)).isEqualTo("x1");

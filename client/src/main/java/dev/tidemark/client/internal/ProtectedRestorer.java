@@ -1,6 +1,9 @@
-package dev.tidemark.client;
+package dev.tidemark.client.internal;
 
-/** For the typed layer only. Its part of an undo: headers, and indexed collections (M7). */
+import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.UndoRefusedException;
+
+/** Its part of an undo: headers, and indexed collections (M7). */
 public interface ProtectedRestorer {
   /** Refuses every such undo. */
   ProtectedRestorer NONE =
