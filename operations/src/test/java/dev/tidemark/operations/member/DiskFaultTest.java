@@ -37,11 +37,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @StartsProcesses
-@Execution(ExecutionMode.CONCURRENT)
 class DiskFaultTest {
   private static final int OBJECT_BYTES = 1 << 20;
 

@@ -29,8 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * a test says otherwise, so the others stay verified, like servers that were only unreachable.
  */
 @StartsProcesses
-@Execution(ExecutionMode.CONCURRENT)
 class SupersededServersTest {
   private static final String SECOND_CLUSTER = "a superseded server serves";
   private static final String RETIREMENT = "'tidemark member recover' replaced its cluster";
