@@ -2,6 +2,7 @@ package dev.tidemark.benchmark.publishing;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
+import dev.tidemark.benchmark.load.ClosedLoop;
 import dev.tidemark.benchmark.load.ParallelTasks;
 import dev.tidemark.benchmark.setup.ClusterOptions;
 import dev.tidemark.benchmark.setup.Drivers;
@@ -20,11 +21,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +68,6 @@ public final class AppendsCommand implements Callable<Integer> {
 
   private static final long CACHE_BYTES = 16 << 20;
   private static final int CONNECT_CONCURRENCY = 64;
-  private static final int SIGNIFICANT_DIGITS = 3;
 
   private final AtomicLong nextKey = new AtomicLong();
   private final LongAdder attemptCount = new LongAdder();
@@ -147,26 +145,19 @@ public final class AppendsCommand implements Callable<Integer> {
 
   /** Runs one append after another on every client, and returns the latencies in microseconds. */
   private Histogram appendEntries(List<ObjectDatabase> databases, Journal journal) {
-    Histogram micros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
-    long endNanos = System.nanoTime() + duration.toNanos();
-    ParallelTasks.runAll(
-        clientCount,
-        clientCount,
-        (_, slot) -> {
-          databases.get(slot).getClient().beginLatest().close();
-          for (long startNanos; (startNanos = System.nanoTime()) - endNanos < 0; ) {
-            long key = nextKey.getAndIncrement();
-            databases
-                .get(slot)
-                .run(
-                    tx -> {
-                      attemptCount.increment();
-                      journal.entries.put(tx, key, createValue(key));
-                    });
-            micros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-          }
+    return ClosedLoop.measureLatencies(
+        databases.stream().map(ObjectDatabase::getClient).toList(),
+        duration,
+        index -> {
+          long key = nextKey.getAndIncrement();
+          databases
+              .get(index)
+              .run(
+                  tx -> {
+                    attemptCount.increment();
+                    journal.entries.put(tx, key, createValue(key));
+                  });
         });
-    return micros;
   }
 
   static boolean holdsAllEntries(Iterator<Map.Entry<Long, String>> entries, long entryCount) {

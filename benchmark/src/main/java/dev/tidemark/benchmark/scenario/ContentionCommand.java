@@ -2,7 +2,7 @@ package dev.tidemark.benchmark.scenario;
 
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.TidemarkDriver;
-import dev.tidemark.benchmark.load.ParallelTasks;
+import dev.tidemark.benchmark.load.ClosedLoop;
 import dev.tidemark.benchmark.setup.ClusterOptions;
 import dev.tidemark.benchmark.setup.Drivers;
 import dev.tidemark.benchmark.setup.Options;
@@ -18,9 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,7 +59,6 @@ public final class ContentionCommand implements Callable<Integer> {
 
   private static final int OBJECT_BYTES = 1500;
   private static final long CACHE_BYTES = 16 << 20;
-  private static final int SIGNIFICANT_DIGITS = 3;
 
   private final List<TidemarkClient> clients = new ArrayList<>();
   private final LongAdder attemptCount = new LongAdder();
@@ -126,25 +123,18 @@ public final class ContentionCommand implements Callable<Integer> {
 
   /** Runs one update after another on every client, and returns the latencies in microseconds. */
   private Histogram runUpdates(long oid) {
-    Histogram micros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
-    long endNanos = System.nanoTime() + duration.toNanos();
-    ParallelTasks.runAll(
-        clientCount,
-        clientCount,
-        (_, slot) -> {
-          TidemarkClient client = clients.get(slot);
-          client.beginLatest().close();
-          for (long startNanos; (startNanos = System.nanoTime()) - endNanos < 0; ) {
-            client.run(
-                transaction -> {
-                  attemptCount.increment();
-                  ByteBuffer data = ByteBuffer.wrap(transaction.load(oid));
-                  transaction.store(oid, data.putLong(0, data.getLong(0) + 1).array());
-                });
-            micros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-          }
-        });
-    return micros;
+    return ClosedLoop.measureLatencies(
+        clients,
+        duration,
+        index ->
+            clients
+                .get(index)
+                .run(
+                    transaction -> {
+                      attemptCount.increment();
+                      ByteBuffer data = ByteBuffer.wrap(transaction.load(oid));
+                      transaction.store(oid, data.putLong(0, data.getLong(0) + 1).array());
+                    }));
   }
 
   private long countMisses() {
