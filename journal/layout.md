@@ -14,7 +14,7 @@ of `client.core` and `client.cache` were reachable from applications.
 | `objects` | 58 classes, API and implementation together | Split later; see below |
 
 **`objects`** could not be split by moves alone, and grew to 126 files. Its API types are classes, whose package-private members the codecs
-used, and the codecs need `Ref`, `Bytes` and `SchemaException`. These changes let 50 files move into six packages:
+used, and the codecs need `Ref`, `Bytes` and `SchemaException`. These changes let 51 files lie in six packages:
 
 | Dependency | Replacement |
 |---|---|
