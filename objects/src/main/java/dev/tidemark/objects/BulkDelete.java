@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first pass lists pages on one thread and deletes them on all. It skips a member that has
  * changed since its page was listed, and so may no longer match. The second pass lists and deletes
- * what is left within one transaction for each page.
+ * what is left within one transaction for each page. It always takes the first page, because a
+ * write can move a member before any position, and ends when a page was all that matched.
  */
 final class BulkDelete<T, K> {
   private static final String LABEL = "deleteAll";
@@ -24,7 +25,7 @@ final class BulkDelete<T, K> {
   private final ObjectDatabase database;
   private final IndexQuery<T, K, ?> query;
 
-  /** Where the current pass continues. One thread at a time uses it. */
+  /** Where the first pass continues. One thread at a time uses it. */
   private @Nullable IndexEntry<T, K> lastEntry;
 
   BulkDelete(ObjectDatabase database, IndexQuery<T, K, ?> query) {
@@ -42,8 +43,7 @@ final class BulkDelete<T, K> {
             listener,
             () -> database.read(snapshot -> query.copyToSnapshot(snapshot).countEntries()));
     workers.<Chunk>processBatches(this::listNextChunk, chunk -> deleteChunk(chunk, progress));
-    lastEntry = null;
-    while (deleteNextPage(progress)) {
+    while (deleteFirstPage(progress)) {
       // Each call has deleted members.
     }
     return progress.reportEnd();
@@ -53,7 +53,7 @@ final class BulkDelete<T, K> {
     return database.<@Nullable Chunk>read(
         snapshot -> {
           snapshot.unwrap().setCacheAdmission(false);
-          List<IndexEntry<T, K>> entries = listNextEntries(snapshot);
+          List<IndexEntry<T, K>> entries = listEntries(snapshot, lastEntry);
           if (entries.isEmpty()) {
             return null;
           }
@@ -77,24 +77,26 @@ final class BulkDelete<T, K> {
     }
   }
 
-  /** Returns false at the end of the query. */
-  private boolean deleteNextPage(ProgressReporter progress) {
-    record Step<E>(List<E> entries, MemberBatch batch) {}
-    Step<IndexEntry<T, K>> step =
+  /** Deletes from the start of the query, and returns whether its snapshot had further members. */
+  private boolean deleteFirstPage(ProgressReporter progress) {
+    record Step(int deletedCount, boolean hasMore) {}
+    Step step =
         database.run(
             transaction -> {
               MemberBatch.prepareTransaction(transaction, LABEL);
-              List<IndexEntry<T, K>> entries = listNextEntries(transaction);
-              return new Step<>(entries, deletePrefix(transaction, listOids(entries), _ -> true));
+              List<IndexEntry<T, K>> entries = listEntries(transaction, null);
+              long[] oids = listOids(entries);
+              MemberBatch batch = deletePrefix(transaction, oids, _ -> true);
+              return new Step(
+                  batch.changedCount(),
+                  entries.size() == MemberBatch.MAX_MEMBER_COUNT
+                      || batch.visitedCount() < oids.length);
             });
-    MemberBatch batch = step.batch();
-    if (batch.visitedCount() == 0) {
+    if (step.deletedCount() == 0) {
       return false;
     }
-    // A member may have several entries, so the deleted ones cover at least this many.
-    lastEntry = step.entries().get(batch.visitedCount() - 1);
-    progress.addBatch(batch.changedCount(), batch.changedCount());
-    return true;
+    progress.addBatch(step.deletedCount(), step.deletedCount());
+    return step.hasMore();
   }
 
   private static MemberBatch deletePrefix(
@@ -111,9 +113,10 @@ final class BulkDelete<T, K> {
         });
   }
 
-  private List<IndexEntry<T, K>> listNextEntries(ObjectSnapshot snapshot) {
+  private List<IndexEntry<T, K>> listEntries(
+      ObjectSnapshot snapshot, @Nullable IndexEntry<T, K> afterEntry) {
     IndexQuery<T, K, ?> page = query.copyToSnapshot(snapshot).limit(MemberBatch.MAX_MEMBER_COUNT);
-    return (lastEntry == null ? page : page.after(lastEntry)).listEntries();
+    return (afterEntry == null ? page : page.after(afterEntry)).listEntries();
   }
 
   private long[] listOids(List<IndexEntry<T, K>> entries) {
