@@ -58,6 +58,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Reading maps in one round trip](map-queries.md)
 - [Joins: one round trip for a page](joins.md)
 - [Page tokens, unions and intersections](combined-queries.md)
+- [Wide prefixes and counts under a filter](wide-queries.md)
 - [Jobs and subscriptions](jobs-and-subscriptions.md)
 - [The Spring Boot starter](spring.md)
 - [Counts in constant time](counts.md)

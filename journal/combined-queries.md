@@ -31,8 +31,8 @@ A term lists prefixes or names a range of them, in any map. `FirstEntries` skips
 | A page that must split also has the matches of its first 1,024 keys. Listing the keys twice had been 56% of the server's time. One-letter prefix, 3,846 words | 29 and 90, in 7 requests | 21 and 67, in 4 |
 | `countByKey` under a filter makes one pass if a member has one key. Sections of a word with 90 and 3,000 members | 2.4 and 154, in 21 requests | 2.5 and 120 to 148, in 1 and 7 |
 
-The second gained round trips but little time: either way each match is sought under each of the 20 sections. Loading the matching members and computing their keys would follow the matches alone,
-but loses when they are many or large; it was not built. The one-letter prefix costs about 17 µs for each word. Only an index of prefixes would remove that.
+The second gained round trips but little time: either way each match is sought under each of the 20 sections. The one-letter prefix cost about 17 µs for each word, and we
+thought that only an index of prefixes would remove that. [That was wrong](wide-queries.md).
 
 `withAllKeys` of two words takes as long as `withBothKeys` (0.115 and 0.104 ms; 0.62 and 0.59), so the older `Intersection` remains only for cached maps and the byte-level API's contract about later writes.
 

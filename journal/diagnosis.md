@@ -58,6 +58,18 @@ The budget was 2% of the CPU time of `publishing`. Runs had 5,000 articles, 40 c
 That says nothing about 2%: the same build varies by over 25%. Flight Recorder, at 1 ms for 16 s, gives a share that does not depend on the host's load. Stacks with a frame of Micrometer or of the new code were
 35 of the clients' 3,627 samples (1.0%) and 24 of the server's 3,118 (0.8%). That omits the inlined increments and clock reads, and its denominator omits the kernel and the collector.
 
+A later measurement sampled all CPU time of both processes with async-profiler, for 28 s at 0.15x on 3 busy cores. It alternated runs with the statistics alone, which are always on, and runs with
+every histogram, a slow log at 2 s, and a scrape of each registry every 12 to 15 s. The shares include the clock reads. Their denominator, about 7,000 samples, omits the compilers, which still took half of the time.
+
+| | First pair | Second pair | Third pair |
+|---|---|---|---|
+| Statistics alone | 0.22% | 0.17% | 0.37% |
+| With histograms and the slow log | 0.74% | 3.4% | 0.75% |
+| Scrapes, in addition | 0.71% | 1.0% | 1.2% |
+| µs per transaction, alone; with | 3,555; 3,679 | 3,377; 2,844 | 3,338; 3,641 |
+
+The second run with histograms was starved of CPU, and its 40 clients logged 2,075 slow transactions. Those lines were 2.3 of its 3.4 points, so the budget does not hold while every client of a JVM logs at its limit.
+
 ## Alerts and the dashboard
 
 `MonitoringTest` runs `promtool`, which shows that a healthy cluster raises no alert and a failing one raises each. It also has Prometheus scrape four servers over TLS and a client, requires a number from every query of the dashboard
