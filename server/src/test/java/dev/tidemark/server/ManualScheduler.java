@@ -38,6 +38,10 @@ public final class ManualScheduler implements Scheduler {
     tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
   }
 
+  int getPendingTaskCount() {
+    return tasks.size();
+  }
+
   public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {

@@ -4,6 +4,7 @@ import dev.tidemark.server.commit.validation.GarbageGuard;
 import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.StoreReader;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -22,6 +23,9 @@ public record CollectionContext(
     long heapBytes) {
   private static final int HEAP_BYTES_PER_TRACED_OID = 16 << 10;
   private static final int HEAP_BYTES_PER_SWEPT_OID = 128 << 10;
+
+  /** A timer cannot be cancelled, and retains the primary of an ended term until it is due. */
+  private static final long MAX_TIMER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   StoreReader getStore() {
     return validation.store();
@@ -50,6 +54,10 @@ public record CollectionContext(
 
   /** Runs {@code task} on the commit scheduler, unless the term ends before. */
   void runAfter(long delayNanos, Runnable task) {
+    if (delayNanos > MAX_TIMER_NANOS) {
+      runAfter(MAX_TIMER_NANOS, () -> runAfter(delayNanos - MAX_TIMER_NANOS, task));
+      return;
+    }
     Runnable guarded =
         () -> {
           if (isOpen.getAsBoolean()) {
