@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.base.Units;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -14,7 +15,6 @@ import dev.tidemark.server.status.MemberLag;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,16 +95,19 @@ final class StatusCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getCode();
   }
 
+  private static String formatTid(long tid) {
+    return tid < Tids.MIN_CLOCK_TID
+        ? Long.toString(tid)
+        : "%s (%s)".formatted(tid, Tids.toInstant(tid).truncatedTo(ChronoUnit.SECONDS));
+  }
+
   private String formatStatus(ClusterStatus status) {
     List<String> sections = new ArrayList<>();
     sections.add(
-        "%s; last transaction %s (%s); format level %s"
+        "%s; last transaction %s; format level %s"
             .formatted(
                 status.healthy() ? "Healthy" : "Degraded",
-                status.lastTid(),
-                Instant.EPOCH
-                    .plus(status.lastTid(), ChronoUnit.MICROS)
-                    .truncatedTo(ChronoUnit.SECONDS),
+                formatTid(status.lastTid()),
                 status.formatLevel()));
     sections.add(formatServers(status.servers()));
     if (status.servers().stream()

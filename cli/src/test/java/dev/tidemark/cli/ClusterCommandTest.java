@@ -74,6 +74,10 @@ class ClusterCommandTest {
   void removedServerDoesNotDegradeTheCluster(@TempDir Path directory) {
     try (LocalCluster cluster = LocalCluster.builder(directory).serverCount(4).create().start()) {
       String addresses = cluster.getServers();
+      assertThat(runCommand("status", "--servers", addresses).output())
+          .as("a new cluster, whose TIDs do not follow the clock yet")
+          .contains("last transaction")
+          .doesNotContain("1970-01-01");
       assertThat(runCommand("member", "remove", 1, "--servers", addresses).exitCode()).isZero();
 
       await().atMost(TIMEOUT).until(() -> cluster.getProcess(1).isEmpty());

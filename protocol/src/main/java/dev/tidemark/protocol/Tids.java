@@ -8,6 +8,12 @@ import java.time.temporal.ChronoUnit;
  * cluster knew the time. It may be far higher, so {@link CommitTime} dates a commit.
  */
 public final class Tids {
+  /**
+   * September 2001 as a TID. A lower TID was issued before the cluster knew the time. It is also
+   * above any Unix time in seconds or milliseconds.
+   */
+  public static final long MIN_CLOCK_TID = 1_000_000_000_000_000L;
+
   private Tids() {}
 
   public static long fromInstant(Instant time) {

@@ -110,11 +110,16 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       output.printResult(
           new Result(targetTid, store.replayedBytes(), store.replayTime().toMillis() / 1000.0),
-          () ->
-              "Restored through TID %s. Start it with: tidemark cluster start --directory %s"
-                  .formatted(targetTid, directory));
+          () -> "Restored through TID %s. %s".formatted(targetTid, formatStartInstruction()));
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private String formatStartInstruction() {
+    return cluster.hasServers()
+        ? "Copy each server-N of %s to its host, and run: tidemark server --config SERVER_DIRECTORY"
+            .formatted(directory)
+        : "Start it with: tidemark cluster start --directory " + directory;
   }
 
   private long findTargetTid(Repository repository, BackupManifest manifest) throws IOException {

@@ -20,9 +20,6 @@ final class RestoreTarget implements AutoCloseable {
   /** Covers a commit's TID minus one, and the epoch starts that directly follow a commit. */
   private static final long MAX_TID_DISTANCE = 1000;
 
-  /** The year 2001 as a TID, and above any Unix time in seconds or milliseconds. */
-  private static final long MIN_CLOCK_TID = 1_000_000_000_000_000L;
-
   private static final String EXPECTED_VALUES =
       "a TID, or a time with its zone such as 2027-01-07T10:00:00Z";
 
@@ -123,7 +120,7 @@ final class RestoreTarget implements AutoCloseable {
     AtomicBoolean found = new AtomicBoolean();
     // Servers tolerate damage in their change log, so it must not prevent a restore to a TID.
     if (!baseChanges.visitCommits(afterTid, maxTid, _ -> found.getAndSet(true))) {
-      return maxTid >= MIN_CLOCK_TID;
+      return maxTid >= Tids.MIN_CLOCK_TID;
     }
     for (Increment increment : increments) {
       if (!found.get() && increment.lastTid() > afterTid && increment.afterTid() < maxTid) {

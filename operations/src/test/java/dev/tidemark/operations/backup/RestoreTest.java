@@ -60,6 +60,15 @@ class RestoreTest {
   }
 
   @Test
+  void resultNamesTheStartCommandForTheGivenServers() {
+    createBackup();
+    assertThat(runRestore().output()).contains("tidemark cluster start --directory " + restored);
+    assertThat(runRestore("--force", "--servers=db1:7400,db2:7400,db3:7400").output())
+        .contains("tidemark server --config")
+        .doesNotContain("cluster start");
+  }
+
+  @Test
   void restoreCanBeRepeatedAfterItsLastRename() throws IOException {
     createBackup();
     runRestore().assertSuccess();
