@@ -21,6 +21,7 @@ import dev.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -224,32 +225,22 @@ class CommitQueueTest {
   })
   void movingQueueOfManyClientsForOneObjectIsShed(
       int clientCount, boolean batch, int holdMillis, boolean expectsShedding) {
-    long[] noOids = {};
-    long[] requestIds =
-        LongStream.rangeClosed(1, 200)
-            .map(
-                id ->
-                    job.submit(
-                        new Message.Reserve(
-                            id,
-                            0,
-                            new long[] {1},
-                            noOids,
-                            noOids,
-                            List.of(),
-                            id % clientCount,
-                            batch)))
-            .toArray();
-    for (int millis = 10, holderId = 1; millis <= 1_000; millis += 10) {
-      server.scheduler.runFor(Duration.ofMillis(10));
-      job.call(
-          millis % holdMillis == 0
-              ? Message.Reserve.createRelease(holderId++)
-              : new Message.RenewReservation(holderId));
-    }
+    long[] requestIds = queueReservations(id -> id % clientCount, batch, holdMillis);
 
     Message lastReply = job.getReply(requestIds[requestIds.length - 1]);
     assertThat(lastReply instanceof Refused refused ? refused.code() : lastReply)
+        .isEqualTo(expectsShedding ? ErrorCode.QUEUE_TIMEOUT : null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void onlyReservationOfAClientIsShedOnceManyClientsHaveSeveral(
+      int backloggedClientCount, boolean expectsShedding) {
+    long[] requestIds =
+        queueReservations(id -> id > 200 - backloggedClientCount ? id - 20 : id, false, 20);
+
+    Message reply = job.getReply(requestIds[150]);
+    assertThat(reply instanceof Refused refused ? refused.code() : reply)
         .isEqualTo(expectsShedding ? ErrorCode.QUEUE_TIMEOUT : null);
   }
 
@@ -295,6 +286,35 @@ class CommitQueueTest {
         .isEqualTo(expectsShedding);
     editor.call(Message.Reserve.createRelease(7));
     assertThat(waiters).allMatch(waiter -> waiter.getReply() != null);
+  }
+
+  /** Queues 200 reservations of one object, and passes it from holder to holder for 1 s. */
+  private long[] queueReservations(
+      LongUnaryOperator clientIdByReservation, boolean batch, int holdMillis) {
+    long[] noOids = {};
+    long[] requestIds =
+        LongStream.rangeClosed(1, 200)
+            .map(
+                id ->
+                    job.submit(
+                        new Message.Reserve(
+                            id,
+                            0,
+                            new long[] {1},
+                            noOids,
+                            noOids,
+                            List.of(),
+                            clientIdByReservation.applyAsLong(id),
+                            batch)))
+            .toArray();
+    for (int millis = 10, holderId = 1; millis <= 1_000; millis += 10) {
+      server.scheduler.runFor(Duration.ofMillis(10));
+      job.call(
+          millis % holdMillis == 0
+              ? Message.Reserve.createRelease(holderId++)
+              : new Message.RenewReservation(holderId));
+    }
+    return requestIds;
   }
 
   /** The log stops, and a client submits commits of about 15 ms each. */

@@ -296,6 +296,7 @@ final class Reservations {
   /**
    * A contended object is overloaded long before the servers are (F4). A client's only waiting
    * reservation keeps its position, since clients that wait for each result cannot build a backlog.
+   * That ends once many clients have several, or hundreds of clients would queue for seconds.
    */
   private void shedOverdueWaiters() {
     List<Reservation> delayed =
@@ -315,9 +316,12 @@ final class Reservations {
     reservations.values().stream()
         .filter(waiter -> waiter.reply != null)
         .forEach(waiter -> waiterCountsByClient.addTo(waiter.admission.getFlow().clientId(), 1));
+    boolean shedsAll =
+        LoadShedding.isOverloaded(
+            waiterCountsByClient.values().intStream().filter(count -> count > 1).count());
     for (Reservation waiter : delayed) {
       long waitNanos = queue.getServiceWaitNanos(waiter);
-      if (waiterCountsByClient.get(waiter.admission.getFlow().clientId()) > 1
+      if ((shedsAll || waiterCountsByClient.get(waiter.admission.getFlow().clientId()) > 1)
           && LoadShedding.isOverdue(
               waitNanos, WORK_PER_LOCK * waiter.admission.getLocks().countLocks())) {
         context.counters().admission.shedCount.incrementAndGet();
