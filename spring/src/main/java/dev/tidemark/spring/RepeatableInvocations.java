@@ -2,6 +2,9 @@ package dev.tidemark.spring;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Method;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +16,14 @@ import org.springframework.transaction.interceptor.BeanFactoryTransactionAttribu
 /**
  * Lets Spring's transaction interceptor run a method more than once. By itself, a second attempt
  * would skip the advice inside the transaction's, such as validation, and would end with a checked
- * exception that only the first attempt threw.
+ * exception that only an earlier attempt threw.
  */
 final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered {
   private static final class Invocation implements MethodInvocation {
     private final ProxyMethodInvocation original;
 
-    /** The latest exception of any attempt. */
-    private @Nullable Throwable failure;
+    /** The exceptions of all attempts. The interceptor keeps the last that allowed a commit. */
+    private final Set<Throwable> failures = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     private boolean hasLastAttemptReturned;
     private @Nullable Object result;
@@ -29,12 +32,11 @@ final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered 
       this.original = original;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Only that instance is from an earlier attempt.
     @Nullable Object runThrough(MethodInterceptor interceptor) throws Throwable {
       try {
         return interceptor.invoke(this);
       } catch (Throwable thrown) {
-        if (hasLastAttemptReturned && thrown == failure) {
+        if (hasLastAttemptReturned && failures.contains(thrown)) {
           return result;
         }
         throw thrown;
@@ -47,7 +49,7 @@ final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered 
       try {
         result = original.invocableClone().proceed();
       } catch (Throwable thrown) {
-        failure = thrown;
+        failures.add(thrown);
         throw thrown;
       }
       hasLastAttemptReturned = true;

@@ -7,6 +7,9 @@ import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
@@ -61,6 +64,7 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
         transaction ->
             completeScope(
                 ScopedValue.where(attempt, transaction).call(() -> getTransaction(definition)),
+                definition,
                 callback);
     int propagation = definition.getPropagationBehavior();
     if (propagation == TransactionDefinition.PROPAGATION_REQUIRES_NEW) {
@@ -79,7 +83,7 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
       }
       applyIsolation(outer.transaction, definition);
     }
-    return completeScope(getTransaction(definition), callback);
+    return completeScope(getTransaction(definition), definition, callback);
   }
 
   @Override
@@ -162,10 +166,13 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
   }
 
   private <T extends @Nullable Object> T completeScope(
-      TransactionStatus status, TransactionCallback<T> callback) {
+      TransactionStatus status, TransactionDefinition definition, TransactionCallback<T> callback) {
     T result;
     try {
       result = callback.doInTransaction(status);
+      if (requiresRollback(result, definition)) {
+        status.setRollbackOnly();
+      }
     } catch (Throwable failure) {
       rollback(status);
       throw failure;
@@ -176,6 +183,25 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
       throw failure.getCause() instanceof CommitOutcomeUnknownException unknown ? unknown : failure;
     }
     return result;
+  }
+
+  /**
+   * Applies a method's rollback rules to a returned {@code Future} that has failed already. Spring
+   * does that only for a manager without callbacks.
+   */
+  private static boolean requiresRollback(
+      @Nullable Object result, TransactionDefinition definition) {
+    if (!(definition instanceof TransactionAttribute rules && result instanceof Future<?> given)) {
+      return false;
+    }
+    // The result of completedStage or failedStage supports no method of Future.
+    Future<?> future =
+        given instanceof CompletableFuture<?> stage ? stage.toCompletableFuture() : given;
+    return switch (future.state()) {
+      case FAILED -> rules.rollbackOn(future.exceptionNow());
+      case CANCELLED -> rules.rollbackOn(new CancellationException());
+      case RUNNING, SUCCESS -> false;
+    };
   }
 
   /** Snapshot isolation satisfies every weaker level. */

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.metrics.ClientMetrics;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.Ref;
@@ -15,7 +16,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.AfterAll;
@@ -56,6 +60,11 @@ class TidemarkAutoConfigurationTest {
     @Transactional(label = "edit")
     public void runRequired(Body body) throws Exception {
       body.run();
+    }
+
+    @Transactional
+    public <T> T callRequired(Supplier<T> body) {
+      return body.get();
     }
 
     @Transactional("tidemarkTransactionManager")
@@ -176,6 +185,34 @@ class TidemarkAutoConfigurationTest {
           }
         });
     assertThat(readCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aSavedAttemptThrowsNoExceptionOfAnyEarlierAttempt() throws Exception {
+    server.injectConflict();
+    scopes.runRequired(
+        () -> {
+          recordOutcome();
+          increment();
+          if (outcomes.size() < 2) {
+            throw outcomes.isEmpty() ? new IOException() : new UnavailableException("injected");
+          }
+        });
+    assertThat(outcomes).hasSize(3);
+    assertThat(readCount()).isEqualTo(1);
+  }
+
+  @Test
+  void theRollbackRulesApplyToAReturnedFuture() {
+    incrementAndReturn(CompletableFuture.failedFuture(new ArithmeticException()));
+    incrementAndReturn(CompletableFuture.failedStage(new ArithmeticException()));
+    incrementAndReturn(CompletableFuture.failedFuture(new CancellationException()));
+    assertThat(readCount()).isZero();
+
+    incrementAndReturn(CompletableFuture.failedFuture(new IOException()));
+    incrementAndReturn(CompletableFuture.completedStage(1));
+    incrementAndReturn(new CompletableFuture<>());
+    assertThat(readCount()).isEqualTo(3);
   }
 
   @Test
@@ -336,6 +373,16 @@ class TidemarkAutoConfigurationTest {
   private void incrementAndThrow(Exception failure) throws Exception {
     increment();
     throw failure;
+  }
+
+  private void incrementAndReturn(Object result) {
+    Object returned =
+        scopes.callRequired(
+            () -> {
+              increment();
+              return result;
+            });
+    assertThat(returned).isSameAs(result);
   }
 
   private int readCount() {
