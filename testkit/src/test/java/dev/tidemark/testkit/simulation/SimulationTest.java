@@ -152,7 +152,8 @@ class SimulationTest {
             .filter(Objects::nonNull)
             .map(AssertionError::getMessage);
 
-    assertThat(violations.anyMatch(message -> message.startsWith("M3: "))).isTrue();
+    assertThat(violations.filter(message -> !message.startsWith("M4: ")).findFirst().orElseThrow())
+        .startsWith("M3: ");
   }
 
   @Test
