@@ -96,11 +96,32 @@ Three servers, in one run for each workload, with steps of 7 or 8 s. Each cell h
 So 150 µs saves a core at 1x, for about 0.2 ms of the render p99. Without any poll the servers save no more there, and near the limit the clients spend what the servers save. Callers that do not spin
 saved nothing at 1x, and had 4.0 ms. The same run's first step, with the JIT compilers still busy, took 8.8 cores in all, and later ones 7.6 before this change and 6.6 after it.
 
+**Near the limit of `publishing`, a later run did not confirm a gain in latency.** The shorter poll still saved 0.5 to 1.5 cores. Render p99 in ms, in the order of the steps, with 500 µs in brackets:
+three servers at 10x had 27, 21, 13 with short slices, and [11]; a standalone one had 6.7 and [11] at 12x, and 43, 38 with short slices, [15] and 8.4 at 14x.
+Three servers at 8x had 6.9 / 24 and 6.1 / 24, with 0.9 and 1.5 cores of steal time.
+
+## Slow renders follow the collectors
+
+The same run sampled every thread's CPU time each 25 ms, and sorted the samples by whether over a tenth of their renders exceeded 5 ms. Cores in the slow samples, and in the others:
+
+| | Slow samples | The servers' ZGC | The clients' Shenandoah | Idle CPUs |
+|---|---|---|---|---|
+| Three servers, 8x | 4% | 3.2; 0.5 | 1.2; below 0.3 | 6.4; 10.1 |
+| Three servers, 10x | 21% | 1.8; 0.5 | 0.7; below 0.3 | 7.0; 9.1 |
+| Standalone, 14x | 22% | 1.8; 0.2 | 1.1; below 0.3 | 5.7; 8.7 |
+
+A render's start was at most 2.3 ms late at p99, so the rest of its tail is waiting for replies. **ZGC runs each of these young collections with all its workers, which are 8 on 32 cores.**
+It chooses fewer only after three warm-up cycles, at 10, 20 and 30% of the maximum heap, and a server with the default heap rarely gets there. The log of a small run had 8 workers in 103 of 104 collections.
+
+| Option | Result | Verdict |
+|---|---|---|
+| `-XX:ConcGCThreads=2` | At 1x on five busy cores, ZGC took 0.073 cores instead of 0.086 | It should spread the bursts. Not taken, since neither its latency on 32 cores nor large commits were measured |
+| `-XX:MaxTenuringThreshold=1` | There 0.046 cores, and 18 instead of 60 MB to mark, but 7.2 instead of 3.9 MB promoted a second | Not taken: the heap grows faster |
+| Six event loops for each of three servers, instead of three | At 10x, render p99 of 7.1 to 12 ms in four steps, against 11 to 27 in another run, for about a core more | Not taken without a run of `vandel` |
+
 ## What is left
 
-- **Three servers sometimes stay congested for seconds**, from 8x on, and did so before these changes. Other steps had 4.8 / 28 and 11 / 35 at 8x. In a congested one, thousands of transactions reserve, the median vote waits over 200 ms
-  at the primary, and the estimated apply backlog reaches its limit of 50 ms, while 11 to 13 CPUs are idle. The median entry still takes under 2 ms, and the queue before the log 12 ms. So most of the wait is for admission or locks. Once the primary changed.
-  [The cause](early-votes.md) was found later.
+- **The collectors' bursts**, above. The congestion of three servers from 8x on had [another cause](early-votes.md).
 - **Installing a merge** copies up to 6 MiB twice on the apply thread of a standalone server.
 
 ## Beside CPU-bound processes

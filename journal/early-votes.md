@@ -3,7 +3,7 @@
 ## Problem
 
 From 8x of `publishing` on, three servers sometimes stayed congested for seconds, with 11 to 13 idle CPUs. The median vote waited over 200 ms at the primary,
-though an entry took under 2 ms, and thousands of transactions reserved. A standalone server never did that.
+though an entry took under 2 ms, and thousands of transactions reserved. A step of 10 s had an edit p99 of 3 s and 8,980 failures, between others with 11 to 22 ms. It was not seen on a standalone server.
 
 ## Cause
 
