@@ -87,9 +87,7 @@ public final class InspectCommand implements Callable<Integer> {
       List<Long> oids = indexName == null ? List.of(parseOid()) : findMembers(cluster, indexName);
       for (long oid : oids.subList(0, Math.min(oids.size(), maxMemberCount))) {
         List<InspectedVersion> versions =
-            loadVersions(cluster, oid, endTid).stream()
-                .map(version -> describeVersion(cluster, inspector, version))
-                .toList();
+            describeVersions(cluster, inspector, loadVersions(cluster, oid, endTid));
         int shownCount =
             fromTid != null ? versions.size() : Math.min(versions.size(), maxVersionCount);
         shown.addAll(versions.subList(0, shownCount));
@@ -182,13 +180,26 @@ public final class InspectCommand implements Callable<Integer> {
     }
   }
 
-  private static InspectedVersion describeVersion(
-      Cluster cluster, ObjectInspector inspector, ObjectVersion version) {
-    long tid = version.startTid();
-    CommitDetails commit = cluster.getClient().findCommit(tid).orElse(null);
-    String time =
-        cluster.callAnyServer(server -> CommitListing.fetchTime(server, tid)).orElse("unknown");
-    return InspectedVersion.create(version, time, commit, inspector.describeObject(version));
+  /** Fetches the times of all {@code versions} on one control connection. */
+  private static List<InspectedVersion> describeVersions(
+      Cluster cluster, ObjectInspector inspector, List<ObjectVersion> versions) {
+    List<String> times =
+        cluster.callAnyServer(
+            server ->
+                versions.stream()
+                    .map(
+                        version ->
+                            CommitListing.fetchTime(server, version.startTid()).orElse("unknown"))
+                    .toList());
+    List<InspectedVersion> described = new ArrayList<>();
+    for (int index = 0; index < versions.size(); index++) {
+      ObjectVersion version = versions.get(index);
+      CommitDetails commit = cluster.getClient().findCommit(version.startTid()).orElse(null);
+      described.add(
+          InspectedVersion.create(
+              version, times.get(index), commit, inspector.describeObject(version)));
+    }
+    return described;
   }
 
   private void addLines(List<InspectedVersion> versions, List<String> lines) {
