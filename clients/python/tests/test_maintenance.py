@@ -77,6 +77,35 @@ class TestSharedDatabase:
             database.undoMultiple(ids, connection.transaction_manager.get())
         assert dict(open_connection(database)[1]["news"]) == {}
 
+    def test_undos_in_one_commit_share_a_snapshot(self, database, monkeypatch):
+        for revision in range(5):
+            with database.transaction() as connection:
+                connection.root()["news"]["revision"] = revision
+        ids = [entry["id"] for entry in database.undoLog(0, 4)]
+        snapshots = []
+
+        def create_snapshot(endpoint):
+            snapshots.append(PinnedSnapshot(endpoint))
+            return snapshots[-1]
+
+        monkeypatch.setattr("tidemark_zodb.undo.PinnedSnapshot", create_snapshot)
+        with database.transaction() as connection:
+            database.undoMultiple(ids, connection.transaction_manager.get())
+        assert len(snapshots) == 1
+        assert open_connection(database)[1]["news"]["revision"] == 0
+
+    def test_undo_accepts_a_transaction_that_follows_the_first_undo(self, database):
+        storage, transaction = database.storage, TransactionMetaData()
+        storage.tpc_begin(transaction)
+        for key in "news", "home":
+            with database.transaction() as connection:
+                connection.root()[key]["title"] = "Draft"
+            storage.undo(database.undoLog(0, 1)[0]["id"], transaction)
+        storage.tpc_vote(transaction)
+        storage.tpc_finish(transaction)
+        root = open_connection(database)[1]
+        assert dict(root["news"]) == dict(root["home"]) == {}
+
     def test_undo_that_votes_again_sees_a_link(self, database, shared_deployment):
         manager, root = open_connection(database)
         with manager:

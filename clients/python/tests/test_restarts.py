@@ -23,6 +23,7 @@ from ZODB.utils import p64, u64
 
 from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, UnavailableError
 from tidemark_zodb.agent import NO_SNAPSHOT, AgentConnection
+from tidemark_zodb.serials import MAX_TID
 from tidemark_zodb.transfer import export_file_storage
 
 
@@ -306,7 +307,7 @@ def test_prefetch_does_not_wait_during_an_outage(deployment):
         connection.begin(latest=True)
     start_time = time.monotonic()
     for oid in range(12):  # Each would add the timeout of 10 s.
-        connection.prefetch([p64(oid)])
+        connection.prefetch([p64(oid)], MAX_TID)
     with pytest.raises(AgentError, match="needs a snapshot"):
         connection.load(p64(0), NO_SNAPSHOT)
     assert time.monotonic() - start_time < 50

@@ -147,9 +147,9 @@ class AgentConnection(Transport):
         fields = _pack_oid(oid) + _TID.pack(tid) + snapshot
         return _parse_version(self._call(_LOAD_AT + fields + self._pack_tid_floor()))
 
-    def prefetch(self, oids: Iterable[bytes]) -> None:
+    def prefetch(self, oids: Iterable[bytes], tid: int) -> None:
         packed = b"".join(map(_pack_oid, oids))[: 8 * _MAX_COMMIT_OBJECTS]
-        self.send_notification(_PREFETCH + _COUNT.pack(len(packed) // 8) + packed)
+        self.send_notification(_PREFETCH + _TID.pack(tid) + _COUNT.pack(len(packed) // 8) + packed)
 
     def allocate_oids(self, count: int) -> int:
         return self._call_for_integer(_ALLOCATE + _COUNT.pack(count))

@@ -115,10 +115,10 @@ def _iterate_transactions(
             fields = decode_details(commit.details, commit.tid)
             if fields.tid < start:
                 continue
-            prefetch_objects(snapshot.pool, commit.oids)
             records = []
-            for oid in commit.oids:
-                if revision := revisions.find_at(oid, commit.tid):
+            written = snapshot.find_revisions(commit.oids, commit.tid)
+            for oid, revision in zip(commit.oids, written, strict=True):
+                if revision:
                     records.append(DataRecord(oid, fields.tid, revision.record, None))
                 elif revisions.find_at(oid, commit.tid - 1):  # Otherwise it is part of a blob.
                     records.append(DataRecord(oid, fields.tid, None, None))

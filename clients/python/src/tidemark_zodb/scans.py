@@ -10,7 +10,8 @@ from ZODB.utils import u64
 from tidemark_zodb.agent import Version, get_snapshot_tid, move_snapshot
 from tidemark_zodb.errors import UnavailableError
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.revisions import RevisionReader
+from tidemark_zodb.revisions import Revision, RevisionReader
+from tidemark_zodb.serials import MAX_TID
 
 _PREFETCH_OBJECTS = 4096
 
@@ -41,16 +42,24 @@ class PinnedSnapshot:
             first_oid = u64(oids[-1]) + 1
 
     def load_versions(self, oids: Iterable[bytes]) -> Iterator[tuple[bytes, Version]]:
+        for oid in self._iterate_prefetched(oids, self.tid):
+            yield oid, self.pool.call(methodcaller("load", oid, self.token))
+
+    def find_revisions(self, oids: Iterable[bytes], tid: int) -> list[Revision | None]:
+        """Return the revision at ``tid`` of each of ``oids``, or None for an absent object."""
+        revisions = self.revisions
+        return [revisions.find_at(oid, tid) for oid in self._iterate_prefetched(oids, tid)]
+
+    def _iterate_prefetched(self, oids: Iterable[bytes], tid: int) -> Iterator[bytes]:
         remaining_oids = iter(oids)
         while batch := list(itertools.islice(remaining_oids, _PREFETCH_OBJECTS)):
-            prefetch_objects(self.pool, batch)
-            for oid in batch:
-                yield oid, self.pool.call(methodcaller("load", oid, self.token))
+            prefetch_objects(self.pool, batch, tid)
+            yield from batch
 
     def close(self) -> None:
         self.pool.close()
 
 
-def prefetch_objects(pool: ConnectionPool, oids: list[bytes]) -> None:
+def prefetch_objects(pool: ConnectionPool, oids: list[bytes], tid: int = MAX_TID) -> None:
     with contextlib.suppress(UnavailableError):  # The load that needs an object reports it.
-        pool.call(lambda connection: connection.prefetch(oids), timeout=0)
+        pool.call(lambda connection: connection.prefetch(oids, tid), timeout=0)

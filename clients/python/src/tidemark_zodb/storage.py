@@ -502,7 +502,8 @@ class TidemarkStorage:
         commit = self._commits.get(transaction)
         if commit is not None:
             commit.close()
-            self._undos.pop(transaction, None)
+            if undo := self._undos.pop(transaction, None):
+                undo.close()
             del self._commits[transaction]
 
     def _abort_commits(self) -> None:

@@ -14,8 +14,8 @@ from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.metadata import decode_details
 from tidemark_zodb.pool import Endpoint
-from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
-from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
+from tidemark_zodb.revisions import Revision, to_revision
+from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
 
 UndoEntry = dict[str, object]
@@ -52,22 +52,24 @@ class Undo:
         self._builder = builder
         # Later commits are searched for references to deleted objects from here on.
         self._searched_tid = MAX_TID
+        # All undone transactions share it, because each new one takes a connection and a barrier.
+        self._snapshot: PinnedSnapshot | None = None
+        self._base_tid = 0
         commit.grant_checks.append(self._check_deletions)
 
     def undo_transaction(self, transaction_id: bytes) -> list[bytes]:
         """Return the OIDs that the undo writes. A refusal adds nothing to the commit."""
         tid = to_tid(transaction_id) if len(transaction_id) == 8 else 0
-        with contextlib.closing(PinnedSnapshot(self._endpoint)) as snapshot:
-            commit = None
-            if find_base_tid(snapshot.pool, snapshot.token) < tid <= snapshot.tid:
-                commit = next(iterate_commits(snapshot.pool, snapshot.token, tid - 1, tid), None)
-            if commit is None or to_serial(tid) != transaction_id:
-                raise UndoError(f"No retained transaction has the ID {transaction_id!r}")
-            prefetch_objects(snapshot.pool, commit.oids)
-            try:
-                stores = dict(self._create_stores(snapshot.revisions, commit))
-            except ReadConflictError as error:
-                raise UndoError(f"The history no longer has the transaction: {error}") from error
+        snapshot = self._pin_snapshot(tid)
+        commit = None
+        if self._base_tid < tid <= snapshot.tid:
+            commit = next(iterate_commits(snapshot.pool, snapshot.token, tid - 1, tid), None)
+        if commit is None or to_serial(tid) != transaction_id:
+            raise UndoError(f"No retained transaction has the ID {transaction_id!r}")
+        try:
+            stores = dict(self._create_stores(snapshot, commit))
+        except ReadConflictError as error:
+            raise UndoError(f"The history no longer has the transaction: {error}") from error
         for oid, store in stores.items():
             self._commit.add_store(oid, store)
             if store.record is None and store.read_serial == z64:
@@ -76,17 +78,33 @@ class Undo:
         self._searched_tid = min(self._searched_tid, tid)
         return list(stores)
 
+    def close(self) -> None:
+        """Release the snapshot. It is idempotent."""
+        snapshot, self._snapshot = self._snapshot, None
+        if snapshot is not None:
+            snapshot.close()
+
+    def _pin_snapshot(self, tid: int) -> PinnedSnapshot:
+        """Return a snapshot that includes ``tid``, if that commit is saved."""
+        if self._snapshot is None or self._snapshot.tid < tid:
+            self.close()
+            snapshot = PinnedSnapshot(self._endpoint)
+            self._base_tid = find_base_tid(snapshot.pool, snapshot.token)
+            self._snapshot = snapshot
+        return self._snapshot
+
     def _create_stores(
-        self, revisions: RevisionReader, commit: Commit
+        self, snapshot: PinnedSnapshot, commit: Commit
     ) -> Iterator[tuple[bytes, Store]]:
-        for oid in commit.oids:
-            undone = revisions.find_at(oid, commit.tid)
-            previous = revisions.find_at(oid, commit.tid - 1)
+        # One TID after the other: a prefetch joins a running load of its OID at any TID.
+        written = snapshot.find_revisions(commit.oids, commit.tid)
+        replaced = snapshot.find_revisions(commit.oids, commit.tid - 1)
+        for oid, undone, previous in zip(commit.oids, written, replaced, strict=True):
             if undone is None and previous is None:
                 continue  # It is part of a blob.
             store = self._commit.stores.get(oid)
             if store is None:
-                version = revisions.load_version(oid, MAX_TID)
+                version = snapshot.revisions.load_version(oid, MAX_TID)
                 current = to_revision(version)
                 store = Store(current.serial if current else z64, None, read_tid=version[1])
                 store = _replace_content(store, current)
@@ -106,6 +124,7 @@ class Undo:
     @contextlib.contextmanager
     def check_vote(self) -> Iterator[None]:
         """Surround the vote. Most of the search precedes it, so that it holds its locks briefly."""
+        self.close()
         self._check_deletions()
         try:
             yield

@@ -206,7 +206,8 @@ final class WorkerSession implements AutoCloseable {
       case FIND_COMMIT ->
           findCommit(channel.in.readLong(), SnapshotToken.read(channel.in), channel.in.readLong());
       case PREFETCH -> {
-        prefetch(channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
+        prefetch(
+            channel.in.readLong(), channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
         yield null;
       }
       case ALLOCATE -> createReply(issuedOids.allocateOids(channel.in.readInt()));
@@ -419,10 +420,10 @@ final class WorkerSession implements AutoCloseable {
     runWithoutReply(() -> resume(token));
   }
 
-  private void prefetch(long[] oids) {
+  private void prefetch(long tid, long[] oids) {
     runWithoutReply(
         () -> {
-          try (ReadTransaction transaction = client.beginRead()) {
+          try (ReadTransaction transaction = beginAtOrBefore(tid)) {
             transaction.prefetch(Arrays.stream(oids).filter(WorkerSession::isValidOid).toArray());
           }
         });
