@@ -78,7 +78,8 @@ class ClusterCommandTest {
           .as("a new cluster, whose TIDs do not follow the clock yet")
           .contains("last transaction")
           .doesNotContain("1970-01-01");
-      assertThat(runCommand("member", "remove", 1, "--servers", addresses).exitCode()).isZero();
+      var removal = runCommand("member", "remove", 1, "--servers", addresses);
+      assertThat(removal.exitCode()).as(removal.errors()).isZero();
 
       await().atMost(TIMEOUT).until(() -> cluster.getProcess(1).isEmpty());
       await()

@@ -1,4 +1,4 @@
-# Bug 690: two commands misled a new operator
+# Bug 681: two commands misled a new operator
 
 **Found by** following the manual's deployment and restore steps.
 
