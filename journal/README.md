@@ -126,6 +126,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The publishing benchmark](publishing-benchmark.md)
 - [Measuring release 0.4: cold, delayed, and against PostgreSQL](figures-0.4.md)
 - [Measuring flow control](flow-control-measurements.md)
+- [Each feature on a small and a large input](feature-times.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
 
 ## Testing and the build
