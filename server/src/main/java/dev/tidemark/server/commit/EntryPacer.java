@@ -1,8 +1,7 @@
 package dev.tidemark.server.commit;
 
+import dev.tidemark.server.commit.admission.ClientCounter;
 import dev.tidemark.server.commit.admission.FlowKey;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,9 +20,7 @@ final class EntryPacer {
   private static final int MIN_CLIENT_COUNT = 48;
 
   private final int maxEntryBytes;
-  private final LongSet periodClientIds = new LongOpenHashSet();
-  private long periodStartNanos;
-  private boolean previousPeriodWasBusy;
+  private final ClientCounter clients;
   private long lastEntryNanos;
 
   // Since the queue was last empty.
@@ -32,19 +29,11 @@ final class EntryPacer {
 
   EntryPacer(int maxEntryBytes, long nowNanos) {
     this.maxEntryBytes = maxEntryBytes;
-    periodStartNanos = nowNanos;
+    clients = new ClientCounter(MIN_CLIENT_COUNT, PERIOD_NANOS, nowNanos);
   }
 
   void recordQueuedCommit(FlowKey flow, long sizeBytes, long nowNanos) {
-    long elapsedNanos = nowNanos - periodStartNanos;
-    if (elapsedNanos >= PERIOD_NANOS) {
-      previousPeriodWasBusy = isPeriodBusy() && elapsedNanos < 2 * PERIOD_NANOS;
-      periodClientIds.clear();
-      periodStartNanos = nowNanos;
-    }
-    if (!isPeriodBusy()) {
-      periodClientIds.add(flow.clientId());
-    }
+    clients.recordClient(flow.clientId(), nowNanos);
     queuedBytes += sizeBytes;
     hasLockHolder |= flow.holdsLocks();
   }
@@ -59,13 +48,8 @@ final class EntryPacer {
 
   /** Returns 0 if the next entry is due, is full, or has a commit for whose locks others wait. */
   long getDelayNanos(long nowNanos) {
-    boolean isBusy = previousPeriodWasBusy || isPeriodBusy();
-    return isBusy && !hasLockHolder && queuedBytes < maxEntryBytes
+    return clients.hasManyClients() && !hasLockHolder && queuedBytes < maxEntryBytes
         ? Math.max(0, INTERVAL_NANOS - (nowNanos - lastEntryNanos))
         : 0;
-  }
-
-  private boolean isPeriodBusy() {
-    return periodClientIds.size() >= MIN_CLIENT_COUNT;
   }
 }

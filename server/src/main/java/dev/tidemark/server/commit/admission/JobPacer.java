@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * it.
  *
  * <p>The stores write in the background, so a job can saturate the disks at any share of the log's
- * time. Its share therefore shrinks while the log is late, and grows again afterwards.
+ * time. Its share therefore shrinks while entries are late, and grows again afterwards.
  */
 final class JobPacer {
   private static final long YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -18,6 +18,9 @@ final class LogTimer {
   /** The latency of any entry is the lowest in the last one or two such periods. */
   private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Behind a longer apply, too many edits are late at any share of the job's. */
+  private static final long MAX_AVOIDABLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private record LoggedEntry(long proposedNanos, long largeWork, long earlierBusyNanos) {}
 
   private final Queue<LoggedEntry> entries = new ArrayDeque<>();
@@ -41,8 +44,8 @@ final class LogTimer {
   }
 
   /**
-   * Completes the oldest entry, and returns its time in the log beyond the latency of any entry.
-   * {@code busyNanos} is the primary's total apply time.
+   * Completes the oldest entry, and returns the part of its wait for the log and for apply that
+   * jobs can avoid by yielding. {@code busyNanos} is the primary's total apply time.
    */
   long recordApplied(long busyNanos, long nowNanos) {
     LoggedEntry entry = entries.remove();
@@ -58,10 +61,11 @@ final class LogTimer {
       weightedNanos = weight * weightedNanos + (double) Math.max(0, waitNanos);
       weightedWork = weight * weightedWork + (double) entry.largeWork();
     }
-    long applyWaitNanos = lastBusyNanos - entry.earlierBusyNanos();
+    long earlierApplyNanos = lastBusyNanos - entry.earlierBusyNanos();
+    long unavoidableNanos = earlierApplyNanos > MAX_AVOIDABLE_APPLY_NANOS ? earlierApplyNanos : 0;
     lastAppliedNanos = nowNanos;
     lastBusyNanos = busyNanos;
-    return latencyNanos < 0 ? 0 : Math.max(0, latencyNanos - baseLatencyNanos - applyWaitNanos);
+    return latencyNanos < 0 ? 0 : Math.max(0, latencyNanos - baseLatencyNanos - unavoidableNanos);
   }
 
   long estimateNanos(long largeWork) {

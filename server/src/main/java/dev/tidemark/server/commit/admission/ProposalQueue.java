@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The log is a FIFO queue, in which every commit and barrier waits for all earlier work. So a
  * <em>heavy</em> flow, which uses over a 16th of the members' time, may add only to a very short
  * backlog. The other flows pass it, up to a longer one. A heavy flow of large commits is a
- * <em>job</em>, as is a flow of batch commits, and a {@link JobPacer} spaces their work.
+ * <em>job</em>, as is a flow of batch commits, and a {@link JobPacer} spaces their work. A heavy
+ * flow of small commits may be a busy application server, so it is a job only while it has more
+ * work than many other clients together.
  */
 public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private static final long MAX_HEAVY_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -33,6 +35,12 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
 
   /** A flow is heavy once it is this far ahead of its share. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A flow dominates once its work exceeds that of all others by this much. */
+  private static final long MIN_DOMINANT_LEAD_WORK = 10_000;
+
+  private static final int MIN_DOMINATED_CLIENT_COUNT = 8;
+  private static final long CLIENT_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final double JOB_TIME_SHARE = 2 / 3.0;
   private static final double BATCH_TIME_SHARE = 0.25;
@@ -52,6 +60,11 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     /** When the flow's past commits are within its share. */
     long endNanos;
 
+    /** By how much its recent work exceeded that of all others, as of {@link #servedWork}. */
+    long leadWork;
+
+    long servedWork;
+
     Usage(long nowNanos) {
       endNanos = nowNanos;
     }
@@ -64,6 +77,10 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   private final LogTimer logTimer;
   private final JobPacer jobPacer;
   private final JobPacer batchPacer;
+  private final ClientCounter clients;
+
+  /** The work of all commits that have left the queue. */
+  private long servedWork;
 
   /** The pacer of the commit that is being staged; null if it is no job's, or delays another. */
   private @Nullable JobPacer stagedPacer;
@@ -91,6 +108,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     this.logTimer = new LogTimer(statistics.replicationLatency, nowNanos);
     this.jobPacer = new JobPacer(JOB_TIME_SHARE, nowNanos);
     this.batchPacer = new JobPacer(BATCH_TIME_SHARE, nowNanos);
+    this.clients = new ClientCounter(MIN_DOMINATED_CLIENT_COUNT, CLIENT_PERIOD_NANOS, nowNanos);
   }
 
   public void addCommit(FlowKey key, T commit, long nowNanos) {
@@ -216,11 +234,16 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
       return batchPacer;
     }
     boolean isJob =
-        flow.getFirstItem().work() > MAX_SMALL_WORK
-            && isHeavy(flow, nowNanos)
+        isHeavy(flow, nowNanos)
             && !flow.key.holdsLocks()
-            && flow.key.clientId() != lastSmallClientId;
+            && (flow.getFirstItem().work() > MAX_SMALL_WORK
+                ? flow.key.clientId() != lastSmallClientId
+                : getLeadWork(flow) > MIN_DOMINANT_LEAD_WORK && clients.hasManyClients());
     return isJob ? jobPacer : null;
+  }
+
+  private long getLeadWork(FairQueue.Flow<T, Usage> flow) {
+    return Math.max(0, flow.state.leadWork - (servedWork - flow.state.servedWork));
   }
 
   private T serveFlow(FairQueue.Flow<T, Usage> flow, @Nullable JobPacer pacer, long nowNanos) {
@@ -233,10 +256,14 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
                 * (isLarge
                     ? estimateBusyNanos(commit.work())
                     : window.estimateNanos(commit.work()));
+    flow.state.leadWork = Math.min(getLeadWork(flow) + commit.work(), 2 * MIN_DOMINANT_LEAD_WORK);
+    servedWork += commit.work();
+    flow.state.servedWork = servedWork;
+    clients.recordClient(flow.key.clientId(), nowNanos);
     if (!flow.key.batch()) {
       batchPacer.recordOtherCommit(nowNanos);
     }
-    if (!flow.key.batch() && !isLarge) {
+    if (pacer == null && !isLarge) {
       jobPacer.recordOtherCommit(nowNanos);
       lastSmallClientId = flow.key.clientId();
     }

@@ -113,6 +113,11 @@ class ProposalQueueTest {
   private long storeNanosPerWork;
 
   private long storeEndNanos;
+
+  /** Each member's apply stalls for 20 ms after this much work. */
+  private long workPerStall = Long.MAX_VALUE;
+
+  private long workSinceStall;
   private long nextSequence;
   private boolean pollScheduled;
 
@@ -164,6 +169,44 @@ class ProposalQueueTest {
     runFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
     assertThat(job.savedWork * logNanosPerWork).isGreaterThan(5_000 * MILLISECOND);
+  }
+
+  @Test
+  void jobYieldsWhileEditsAreLateBehindItsApply() {
+    List<Writer> editors = addEditors(20);
+    Writer job = addJob(18_000);
+    measureFor(Duration.ofSeconds(5));
+
+    assertThat(computeLateFraction(editors)).isLessThan(0.04);
+    assertThat(job.savedWork).isGreaterThan(550_000);
+  }
+
+  /** Small commits are late too when they install merges, for which apply may have to wait. */
+  @Test
+  void clientThatOutweighsManyOthersYieldsWithSmallCommitsToo() {
+    workPerStall = 50_000;
+    List<Writer> editors = addEditors(20);
+    Writer job = addJob(100);
+    measureFor(Duration.ofSeconds(5));
+
+    assertThat(computeLateFraction(editors)).isLessThan(0.04);
+    assertThat(job.savedWork)
+        .isGreaterThan(editors.stream().mapToLong(editor -> editor.savedWork).sum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 20"})
+  void busyClientsWithSmallCommitsAreNoJobsUnlessOneOutweighsManyOthers(
+      int busyClientCount, int editorCount) {
+    workPerStall = 50_000;
+    addEditors(editorCount);
+    for (int clientId = 1; clientId <= busyClientCount; clientId++) {
+      writers.add(new Writer(clientId, false, 96, 100, 0));
+    }
+    measureFor(Duration.ofSeconds(2));
+
+    assertThat(writers.stream().mapToLong(writer -> writer.savedWork).sum())
+        .isGreaterThan(1_200_000);
   }
 
   @Test
@@ -306,6 +349,24 @@ class ProposalQueueTest {
     return writers.getLast();
   }
 
+  private List<Writer> addEditors(int count) {
+    List<Writer> editors = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      editors.add(new Writer(100 + index, false, 1, EDIT_WORK, (10 + index) * MILLISECOND));
+    }
+    writers.addAll(editors);
+    return editors;
+  }
+
+  /** Returns the fraction of the commits of {@code editors} that took over 15 ms. */
+  private static double computeLateFraction(List<Writer> editors) {
+    return editors.stream()
+        .flatMap(editor -> editor.latenciesNanos.stream())
+        .mapToInt(nanos -> nanos > 15 * MILLISECOND ? 1 : 0)
+        .average()
+        .orElseThrow();
+  }
+
   private Writer addJob(long commitWork) {
     writers.add(new Writer(1, false, 96, commitWork, 0));
     return writers.getLast();
@@ -336,6 +397,11 @@ class ProposalQueueTest {
       if (storeEndNanos - nowNanos > 200 * MILLISECOND) {
         storeEndNanos = nowNanos + 200 * MILLISECOND;
         logEndNanos = Math.max(logEndNanos, nowNanos + 30 * MILLISECOND);
+      }
+      workSinceStall += commit.work();
+      if (workSinceStall >= workPerStall) {
+        workSinceStall = 0;
+        members.forEach(member -> member.stallNanos = 20 * MILLISECOND);
       }
       for (Member member : members) {
         member.applyEntry(nextSequence, commit);
