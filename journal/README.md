@@ -25,6 +25,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [The commit pipeline](commit-pipeline.md)
 - [Admitting commits by apply time, fairly](commit-admission.md)
+- [What an edit waits for beside a job](job-latency.md)
 - [Votes that are ahead of the primary](early-votes.md)
 - [The spool and one pool of heap for commits](commit-spool.md)
 - [Admitting commits by memory](commit-memory.md) (superseded by the spool)

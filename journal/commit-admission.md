@@ -55,7 +55,7 @@ Without a job, the render p99 was 3.1 to 3.9 ms and the edit p99 8.4.
 At neither share did a job keep half of its rate while the pages kept their limits. The pages come first, so the share now falls by a quarter after each 100 ms in which
 over 1% of the entries were late, and otherwise rises by 3%. On a disk with headroom it stays at two thirds. In the model of `ProposalQueueTest`, edits over 20 ms fell from over two thirds to under 2%.
 
-Only the time in the log counts. Time behind a job's commit in apply does not: one such commit delays the edits behind it at any share, so the job would fall to the floor without restoring their p99.
+Only the time in the log counts. Time behind a job's commit in apply does not: one such commit delays the edits behind it at any share, so the job would fall to the floor without restoring their p99. That was [later changed](job-latency.md#map) for applies of up to 30 ms.
 
 ## Wrong guesses
 
