@@ -191,7 +191,7 @@ start_cluster() {
 
 # wait_for_bench_line PATTERN
 wait_for_bench_line() {
-  until grep -q "$1" bench.log; do
+  until grep -qs "$1" bench.log; do
     kill -0 "${process_ids[bench]}" 2>/dev/null || exit_with_failure "bench: $(tail -n 1 bench.log)"
     sleep 1
   done
