@@ -22,12 +22,20 @@ votes [conflicted needlessly](bugs/bug-672-queued-votes-lose-key-memory.md). [Th
 So the lowest share meets every target, but the pacer ignored waits for apply. It now counts those behind an apply of up to 30 ms. Behind a longer one, more than 1% of the edits
 are late even at the lowest share, and the job keeps its rate as before.
 
+With that rule, and a share that grew by 1% instead of 3%, two periods had renders of 5.8 and 5.9, edits of 20 and 18, and 47 and 45% of the rate.
+
 Faster apply was only profiled. Of its 16 ms on four busy cores, 6 are in the leaves, which run in parallel already, 4.5 in the store's patches and 3 in collecting the versions.
 
 ## `reindex`
 
 Beside `publishing` at 3x, edits had 71 and 75 ms, and the job kept all of its 5,000 articles a second. Its commits are small, so it was not paced at all, and the longest applies took over 40 ms.
 A busy application server is a heavy flow of small commits too, and must not fall to an eighth. So such a flow is paced only while it has more work than at least seven other clients together.
+
+| Share, without that condition | Render | Edit | Of the job's rate alone |
+|---|---|---|---|
+| Adaptive from two thirds, 33% in the median | 5.9 | 26 | 65% |
+| **25% (chosen as its highest)** | 3.8 | 9 | 51% |
+| 12.5%; 6% | 2.9; 2.4 | 8; 8 | 30%; 20% |
 
 ## `rewrite` and `upload`
 
@@ -43,6 +51,7 @@ The rate says little: at 1,070 MB/s the p99 of a log write was 5 ms, and at 410 
 | Segments are truncated in steps of 2 MiB | 30 | 20% | | |
 | The share grows by 1% in 100 ms instead of 3% | | | 12 | 64% |
 | That, with a lowest share of 4%; the same without deletions | 14; 48 | 4; 34% | 23 | 65% |
+| Growth by 1%, with waits for apply counted | 40, 94 | 17, 11% | 29, 30 | 42, 42% |
 
 None was taken, since none differs by more than like periods do. I had expected the discards of deleted segments to cause the stalls, but no log write over 25 ms overlapped one.
 Slower growth also fails `ProposalQueueTest`, in which a job must regain half of its rate within seconds. A lower floor holds the limit only by starving the job.
@@ -63,6 +72,6 @@ I had first blamed the noise in the throttle's baseline, but models with 2 to 10
 ## Overload
 
 After 12 s at 9x, the last transaction ended 4.0 s later. Overlapping re-indexes commit one at a time, and each of 400 clients could keep one waiting reservation that was never shed.
-That exemption now ends once 8 clients have several. This cause was read from the code.
+That exemption now ends once 8 clients have several. This cause was read from the code. The next run, on a later commit, drained in 2.6 s, against a target of 2.
 
 With 256 MiB of heap beside all four jobs, no transaction fails since [bug 670](bugs/bug-670-uploads-fill-the-spool.md) was fixed. Renders had 27 ms and edits 534.

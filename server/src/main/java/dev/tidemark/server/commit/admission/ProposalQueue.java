@@ -233,13 +233,15 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     if (flow.key.batch()) {
       return batchPacer;
     }
-    boolean isJob =
-        isHeavy(flow, nowNanos)
-            && !flow.key.holdsLocks()
-            && (flow.getFirstItem().work() > MAX_SMALL_WORK
-                ? flow.key.clientId() != lastSmallClientId
-                : getLeadWork(flow) > MIN_DOMINANT_LEAD_WORK && clients.hasManyClients());
-    return isJob ? jobPacer : null;
+    if (!isHeavy(flow, nowNanos) || flow.key.holdsLocks()) {
+      return null;
+    }
+    if (flow.getFirstItem().work() > MAX_SMALL_WORK) {
+      return flow.key.clientId() != lastSmallClientId ? jobPacer : null;
+    }
+    // Edits were late beside such a job at a third of the time, but not at a quarter.
+    boolean dominates = getLeadWork(flow) > MIN_DOMINANT_LEAD_WORK && clients.hasManyClients();
+    return dominates ? batchPacer : null;
   }
 
   private long getLeadWork(FairQueue.Flow<T, Usage> flow) {
