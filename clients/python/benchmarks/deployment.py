@@ -12,21 +12,30 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 LAUNCHER = str(Path(__file__).resolve().parents[3] / "bin" / "tidemark")
-_PORT_COUNT = 300
+_PORT_COUNT = 10
+# A restored server's peer port is this far above its client port.
+_PEER_PORT_OFFSET = 100
+
+
+def _probe_port(port: int) -> None:
+    with socket.socket() as probe:
+        # As for a server, an ended deployment's connections are no obstacle.
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        probe.bind(("127.0.0.1", port))
 
 
 def _reserve_ports() -> socket.socket:
-    """Return a socket on the last of 300 free loopback ports; it keeps other deployments out."""
+    """Return a socket on the last of 10 free loopback ports; it keeps other deployments out."""
     # The Java tests, which may run at the same time, take ports from 13000.
     for first_port in range(8_200, 13_000, _PORT_COUNT):
+        if first_port // _PEER_PORT_OFFSET % 2:
+            continue
         reservation = socket.socket()
         try:
             reservation.bind(("127.0.0.1", first_port + _PORT_COUNT - 1))
             for port in range(first_port, first_port + _PORT_COUNT - 1):
-                with socket.socket() as probe:
-                    # As for a server, an ended deployment's connections are no obstacle.
-                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind(("127.0.0.1", port))
+                _probe_port(port)
+                _probe_port(port + _PEER_PORT_OFFSET)
             return reservation
         except OSError:
             reservation.close()

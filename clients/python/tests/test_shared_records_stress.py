@@ -139,5 +139,5 @@ def test_reads_are_right(create_deployment):
 
 
 def test_planted_omission_of_the_overwrite_check_is_found(create_deployment, monkeypatch):
-    monkeypatch.setattr(shared_records, "_MIN_POSITION_INDEX", 5)  # This word is always 0.
+    monkeypatch.setattr(shared_records, "_MIN_POSITION_INDEX", 7)  # This word is always 0.
     assert find_error(create_deployment(shared_memory_size="64KiB"), agent_count=20) is not None
