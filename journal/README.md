@@ -122,6 +122,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Speed candidates, each by itself](candidates.md)
 - [Scale, tails and idle latency](scale.md)
 - [Long runs, restarts and small machines](steady-state.md)
+- [An hour of publishing](endurance.md)
+- [The publisher's counts on one machine, with release 0.4](fleet-on-one-machine.md)
 - [A fleet of separate hosts](separate-hosts.md)
 - [The three load failures, run at full size](failure-scenarios.md)
 - [The publishing benchmark](publishing-benchmark.md)

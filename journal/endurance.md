@@ -1,0 +1,50 @@
+# An hour of publishing
+
+**Problem.** No run of `publishing` had lasted over five minutes. [`bin/check-endurance`](../docs/torture.md#endurance) shares its cluster and faults with `bin/check-promises`.
+
+Both runs had six CPUs of a host with a load average of 50 to 370, and shared them with builds and other scenarios. Their latencies mean nothing: the render p99 was 17 s. That is also why the scale is 0.3.
+The servers had fixed heaps of 1 GiB, `history.retention = 60s`, `changes.exact_retention = 10m` and `replication.retained_size = 1GiB`. The backup had `--retention 5m --base-interval 10m`.
+
+**Neither run lost a commit or gave a wrong answer, and neither exited with 0.**
+
+| | First run | Second run, with the fixes of bugs 650 and 651 |
+|---|---|---|
+| Options | `--clients 400` | `--scale 0.15 --articles 30000 --duration 2700 --interval 90` |
+| Minutes; faults | 60; 29 | 45; 30 |
+| Checked answers; final articles | 3,707,129; 247,979 | 1,392,129; 86,598 |
+| Failed transactions | 0.5%, mostly arrivals that the starved generator dropped | 734, all around the first fault |
+| Objects equal on three servers, and in the restored backup | 348,822 | 130,132 |
+
+| By quarter, in MiB unless a count | First run, means | Second run, minima |
+|---|---|---|
+| Live data | 592, 784, 989, 1,132 | 174, 244, 311, 402 |
+| Server 0: data directory, % of the live data | 278, 249, 223, 222 | 402, 404, 419, 301 |
+| Live heap | **141, 186, 299, 350** | 77, 86, 92, 99 |
+| Resident memory | 1,421, 1,528, 1,556, 1,568 | 1,328, 1,439, 1,474, 1,492 |
+| Descriptors other than segments and clients | 130, 125, 139, 125 | 122, 122, 123, 127 |
+| Clients: live heap | **405, 585, 742, 822** | 106, 202, 203, 203 |
+| Descriptors | 2,513, 2,533, 2,550, 2,533 | 356, 356, 356, 356 |
+| Job: live heap | 24, 27, 29, 30 | 23, 25, 29, 31 |
+| Sorted runs | 401, 518, 730, 869 | 98, 148, 181, 284 |
+| The most on one path | 23, 27, 26, 27 | **17, 13, 13, 17** |
+| For each million entries | 14, 14, 15, 16 | **11, 10, 12, 14** |
+
+**Bold** failed the limit of 10% between the last two quarters.
+
+## What they showed
+
+- **The server's heap leaked** with each term as primary ([bug 651](bugs/bug-651-ended-terms-retained.md)). With the fix, six terms left no steps. The remaining 7 MiB a quarter, and the job's 2, were not traced; caches that still fill are the guess.
+- **The clients' heap** grew with their caches of decoded objects, by its histograms: 400 clients at 3 transactions a second each do not fill them in an hour. With 40 it is flat, so that is now the default.
+  The histograms also showed [bug 650](bugs/bug-650-tls-sessions.md).
+- **The second run failed on the sorted runs,** which rise and fall with the merges. The most on one path went from 17 to 24, 13 and 22, and stayed between 19 and 31 in the first run. The minimum of a quarter follows that cycle,
+  so the rule is probably too sensitive for these two figures. It was not changed after the result. The total grows with the entries, by design.
+- A `status` on a starved host got no answer to its survey in time, and then reported that the servers do not belong to cluster `00000000-...`. That refusal is safe, but the message is misleading, and was not changed.
+
+## What failed in the tool
+
+- The job stored its data under the load, where its large commits conflicted until they timed out. It now does so before.
+- The first run compared means, and subtracted the clients that `status` reported from a server's descriptors. Clients moved between the two readings, and a primary holds 30 MiB more than a standby.
+  The second compared minima, and the sum of all servers' sockets.
+- With a small index, the run cannot see a native leak in proportion to it. [The run with 300 million objects](fleet-on-one-machine.md#300-million-objects) did.
+
+**Not done:** a full hour on the fixed code, and any run at 1x.
