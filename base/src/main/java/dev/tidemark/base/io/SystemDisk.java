@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operating system's file systems. It reports its own changes to {@link FileWatch}. */
 final class SystemDisk implements Disk {
-  /** Bounds the native buffer that the JDK keeps for each thread that reads. */
+  /** Bounds the aligned native buffer of such a read. */
   private static final int MAX_UNALIGNED_READ_BYTES = 1 << 20;
 
   /** The JDK aligns direct I/O to the file system's block size, which is slow to look up. */
@@ -194,13 +194,16 @@ final class SystemDisk implements Disk {
       while (buffer.hasRemaining()) {
         int skippedBytes = (int) (offset % BLOCK_BYTES);
         int byteCount = Math.min(buffer.remaining(), MAX_UNALIGNED_READ_BYTES);
-        ByteBuffer blocks =
-            ByteBuffer.allocate(Math.ceilDiv(skippedBytes + byteCount, BLOCK_BYTES) * BLOCK_BYTES);
-        readBlocks(blocks, offset - skippedBytes);
-        int readBytes = Math.clamp(blocks.position() - skippedBytes, 0, byteCount);
-        buffer.put(blocks.array(), skippedBytes, readBytes);
-        if (readBytes < byteCount) {
-          return false;
+        // JDK 25 leaks its temporary buffer at each direct read into the heap.
+        try (Arena arena = Arena.ofConfined()) {
+          long blockCount = Math.ceilDiv(skippedBytes + byteCount, BLOCK_BYTES);
+          ByteBuffer blocks = arena.allocate(blockCount * BLOCK_BYTES, BLOCK_BYTES).asByteBuffer();
+          readBlocks(blocks, offset - skippedBytes);
+          int readBytes = Math.clamp(blocks.position() - skippedBytes, 0, byteCount);
+          buffer.put(blocks.slice(skippedBytes, readBytes));
+          if (readBytes < byteCount) {
+            return false;
+          }
         }
         offset += byteCount;
       }
