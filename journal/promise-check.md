@@ -9,7 +9,7 @@ client API. The code is `dev.tidemark.benchmark.promises`, and `docs/torture.md`
 
 Runs 1 to 9 had only its own 32 clients. Runs 10 to 17 add the publisher's 400 clients
 [at peak load](#at-peak-load). Runs 18 to 27 followed the [changes to the log and the backup](#after-the-changes-to-the-log-and-the-backup).
-Runs 28 to 33 ran [on the final code](#on-the-final-code), and record a full disk.
+Runs 28 to 33 ran [on the final code](#on-the-final-code), and record a full disk. The last section checks [release 0.4.0](#before-release-040).
 
 ## Method
 
@@ -417,3 +417,86 @@ A power loss drops every unsynced write. Each row is one run.
 
 `verify` then found the three servers' 246,492 objects equal. Commits resumed only 15 to 30 s after a loss of all servers, which
 includes the delay before their start, and was not profiled.
+
+## Before release 0.4.0
+
+Sorted runs, pushes, joins, undo, blobs, `gc` and recovery in place came after the checks above. A language model that had written
+none of the product listed the promises from the manual, read the newest code for ways to break them, and extended a separate
+checker, which is not part of this repository.
+
+### Method
+
+Five client processes with 50 clients send random requests through the public API, and record every reply. A model replays the saved commits in
+TID order, and each reply must equal the model at its snapshot. The servers are unchanged processes on loopback, each with an ext4 image of its own.
+Five threads inject overlapping faults for 150 s:
+
+- Kills, pauses, reboots, handovers, and added, replaced and removed members.
+- Power loss, which drops the unsynced writes; frozen, full, emptied, rolled-back and damaged disks.
+- Partitions in one or both directions, packet loss and resets.
+- Killed, paused and isolated clients; old and damaged caches.
+
+On loopback no invalidation overtakes a push, so a proxy delays the bulk lane of 19 clients by up to 60 ms.
+
+| Scenario | Adds |
+|---|---|
+| 1 server | `backup --follow` under faults, three restores, an export and its import |
+| 3 servers | 3 s of history, and a short log |
+| Site recovery | Three voters and three read replicas. The replicas are cut off one by one, the voters killed, the replicas recovered in place, and the voters started again. `replication.marker_expiry` is 10 s. It has no jobs, subscriptions, membership changes or old disks |
+| Upgrade | Servers, clients and the backup start on `db585327`, and continue on their data and caches. Two restores, an export and its import |
+
+### Results
+
+All at `8e150c37`, on 14 cores of a host with a load average of 100 to 170. So commits were few, and outages long: the check says nothing about recovery times.
+
+| | 1 server | 3 | 4 | 5 | Site recovery | Upgrade |
+|---|---|---|---|---|---|---|
+| Transactions | 20,863 | 46,905 | 43,568 | 36,115 | 91,021 | 81,787 |
+| Saved commits | 2,954 | 6,342 | 5,513 | 2,184 | 16,866 | 11,477 |
+| Faults | 106 | 80 | 84 | 65 | 87 | 81 |
+| Of those, power losses | 4 | 1 | 2 | 4 | 5 | 1 |
+| Flushes of sorted runs | 219 | 417 | 390 | 182 | 1,292 | 307 |
+| Merges seen in maps with small limits | 37 | 93 | 80 | 28 | 307 | 63 |
+| Merges seen in declared indexes | 2 | 8 | 6 | 2 | 16 | 4 |
+| Reads of sorted runs | 6,673 | 15,471 | 15,087 | 5,753 | 45,291 | 11,336 |
+| Pushes that later invalidations overtook | 6,231 | 15,529 | 7,214 | 3,077 | 43,381 | 6,057 |
+| Intersections | 309 | 645 | 671 | 236 | 2,121 | 613 |
+| Queries that a join answered | 567 | 1,422 | 1,280 | 483 | 3,735 | 960 |
+| Pages after a token | 283 | 786 | 763 | 236 | 2,413 | 625 |
+| Counts and lists of keys | 443 | 970 | 887 | 336 | 2,838 | 784 |
+| Shed commits | 27 | 139 | 50 | 41 | 131 | 4 |
+| Undone commits | 407 | 889 | 790 | 367 | 1,834 | 732 |
+| Reads of blobs | 56 | 99 | 133 | 29 | 253 | 61 |
+| Modelled objects that `gc` deleted | 52 | 225 | 192 | 50 | 918 | 586 |
+| Finished `updateAll` jobs | 6 | 10 | 9 | 5 | 0 | 6 |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The site lost 270 acknowledged commits that no replica had, as [Sites](../docs/sites.md#lag) states. No client mixed them with the 12,615 that followed.
+Release 0.3 saved 6,867 of the upgrade's commits, and no cache was discarded.
+
+Two columns are second runs on that commit, after corrections of the checker:
+
+- **4 servers.** It rolled a disk back to a copy that it had not synced, and whose files a power loss had emptied. The server refused the
+  empty `identity.toml`, as documented. That run was stopped unchecked.
+- **Site recovery.** The first run had no violation, but lost no commit. The likely cause is that the partition ended right after the kill, so that the kernel
+  still delivered what the voters had sent.
+
+### Found
+
+Both came from reading the code, needed no fault, and were fixed before the runs above. The random load makes neither case.
+
+| Bug | Wrong answer |
+|---|---|
+| [630](bugs/bug-630-undo-of-a-type-change.md) | A feed or subscription missed an object that an undo took out of its type |
+| [631](bugs/bug-631-delete-all-missed-moved-members.md) | `deleteAll` left members whose sort value changed during the call |
+
+A separate program compared 5,931 queries over ten key types and five types of sort value with a model, and found no difference.
+
+### Can it fail?
+
+Each of 31 falsifications of a correct record was reported by the matching rule. A client built to ignore the invalidations that overtake a push gave 1,221 stale
+reads in 15 s.
+
+### Not checked
+
+Wrong clocks, torn sectors, grants, S3, ZODB, Spring, schema changes, key functions, three sites, and the required numbers of clients and objects. TLS ran once, at
+`b6d881e5`, without a violation.
