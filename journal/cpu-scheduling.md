@@ -119,6 +119,18 @@ It chooses fewer only after three warm-up cycles, at 10, 20 and 30% of the maxim
 | `-XX:MaxTenuringThreshold=1` | There 0.046 cores, and 18 instead of 60 MB to mark, but 7.2 instead of 3.9 MB promoted a second | Not taken: the heap grows faster |
 | Six event loops for each of three servers, instead of three | At 10x, render p99 of 7.1 to 12 ms in four steps, against 11 to 27 in another run, for about a core more | Not taken without a run of `vandel` |
 
+## The limit on waiting callers
+
+The limit, not the number of loops, had lengthened the tail of `vandel`. On 10866438, the limit changed between steps of 5 s, in runs with 16, 32 and 8 loops. Cells are the p99 of renders in ms.
+
+| Waiting callers | 12 | 20 | Unlimited |
+|---|---|---|---|
+| `vandel` at 4x: 16; 32; 8 loops | 5.3, 3.7; 3.1, 2.7; 4.2, 3.6 | 3.3; 2.8; 2.8 | 3.3, 2.6; 2.6, 2.6; 4.1, 2.4 |
+| At 5x: 32; 8 loops (steal time spoiled 16) | 4.6, 5.7; 5.6, 12 | 4.9, 5.0; 5.5, 4.4 | 4.0, 3.4; 4.0, 3.1 |
+| Standalone `publishing` at 12x: 16; 32 loops | 4.9, 6.4, 6.4; 24, 5.1, 16 | 3.9, 11, 4.8; 6.7, 13, 9.9 | Not run: it collapses, as above |
+
+The limit is now five eighths of the cores, which is 20 here. That gains part of the difference, within much noise, and shows no cost on `publishing`. There are still 16 loops.
+
 ## What is left
 
 - **The collectors' bursts**, above. The congestion of three servers from 8x on had [another cause](early-votes.md).

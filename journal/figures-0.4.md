@@ -95,6 +95,41 @@ Of the clients' 12.9 cores at 5x, yields took 1.8, socket calls 2.4, `epoll` 0.7
 
 **`verify` ran at about the throttle's lowest rate beside the load**, also with the caches in memory and no steal time. The cause was not found.
 
+## The last runs
+
+Each group shared a host. Every run was checked, with no violation. Cells are the p99 of renders / edits. [The limit on waiting callers](cpu-scheduling.md#the-limit-on-waiting-callers) has its own table.
+
+| Commit | Run | Steps |
+|---|---|---|
+| db585327 | `vandel`, 10 s | 4x: 14 / 105. 5x: 31 / 33, 33 / 36; steal 1.3 to 2.6. 1x: 2.9 / 11 |
+| 10866438 | `publishing`, three servers, 10 s; the last two steps with other limits on waiting callers | 6x: 3.5 / 9.9. 8x: 31 / 81, 3.7 / 22, 3.7 / 13, 8.6 / 3,041 with 8,980 failures, 2.7 / 11. That congestion was fixed by 196e43c0 |
+| 4b068252, db585327, PostgreSQL | The sweeps of the plot | `experiments/latency-plot/steps.csv`; steal at most 0.6 |
+| 71a8b1a7 | `publishing` standalone, 7 s, at 11x, 11x, 12x, 12x, 13x | 6.3 / 21, 4.3 / 13, 12 / 41, 11 / 37, 41 / 112; steal 0.3 to 0.6 |
+| | The same with `-XX:ConcGCThreads=2` on the server | 4.7 / 19, 6.4 / 27, 15 / 38, 6.7 / 24, 5.5 / 19; steal 0.3 to 0.7 |
+| | Three servers, at 8x, 8x, 10x, 10x | 8.2 / 30, 5.3 / 19, 14 / 64, 8.1 / 24; steal 0.2 to 0.6 |
+| | The same with that option | 14 / 43, 6.7 / 25, 32 / 82, 26 / 66; steal 1.5 to 3.5, so it does not count |
+
+Two collector threads held one step of five, as did the default. They may help at 12x and 13x, but one pair does not show that, so the launcher is unchanged.
+
+## Profiles of the recovery jobs
+
+4134d22f, with async-profiler at 20 ms in every JVM, and the counters of the disk and of each thread read once a second. We had suspected a serial thread in the store copy. There is none:
+every job that writes much runs fast until the disk's burst ends, and then at the disk's sustained rate. `dd` wrote six files of 4 GB at 0.7 to 2.2 GB/s, and read 2 GB/s.
+
+| Job | MB/s | Disk reads; writes, MB/s | Writes in MB/s / utilization in %, over time | Busy cores | Largest methods, in cores |
+|---|---|---|---|---|---|
+| `verify` | 786 | 2,413; 0 | Utilization 10, 31, 72, 86, then 96 to 100 | 6.3 | `Compression.expand` 0.90, `DeviceReader.readBytes` 0.39 |
+| Backup, 15 GB | 598 | 600; 603 | 427/31, 1,518/87, 971/91, 394/96, 384/96, 387/95, 390/95 | 3.7 | Socket transfers 0.34, file reads 0.20 |
+| Backup, 9.2 GB | 709 | 736; 739 | Idle for 3 s, then 339/59 to 1,461/86 | 5.3 | Socket transfers 0.42, file reads 0.26 |
+| Store copy | 473 | 527; 536 | 129/26, 684/56, 1,102/79, 607/97, 437/99, 436/99, 416/86 | 4.2 | `Segment.readFile` 0.52, socket transfers 0.32 |
+| Restore | 411 | 403; 403 | 334/43, then 397 to 433 at 99 | 1.2 | File writes 0.13 |
+| Increment | 94 | 653; 93 | 82 to 146 at 24 to 30 | 2.2 | `Segment.readFile` 0.14; one server task has 0.33 |
+| Restore with replay | 681; replay 435 | 699; 693 | 573/30, 2,135/99, 453/100, 406/99, 404/100, 450/70, 469/23 | 2.3 | File writes 0.15 |
+| Export | 541 | 296; 530 | 321/67, 461/89, 303/87, 540/100, 491/93, 1,317/73 | 3.3 | Writing parts 0.22, socket transfers 0.22 |
+| Import | 170 | 172; 629 | 385/52, 574/100, 563/97, 1,207/85, 609/96, 549/97, 692/90 | 4.3 | `Compression.compress` 0.22 |
+
+The increment saturates nothing, so it probably waits for one request after another; that was not traced. The run of export and import had 0.3 cores of steal time on average.
+
 ## Before sorted runs and pushes
 
 ### 5fd83e5e against 0.3
