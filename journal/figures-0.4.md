@@ -108,6 +108,13 @@ Each group shared a host. Every run was checked, with no violation. Cells are th
 | | The same with `-XX:ConcGCThreads=2` on the server | 4.7 / 19, 6.4 / 27, 15 / 38, 6.7 / 24, 5.5 / 19; steal 0.3 to 0.7 |
 | | Three servers, at 8x, 8x, 10x, 10x | 8.2 / 30, 5.3 / 19, 14 / 64, 8.1 / 24; steal 0.2 to 0.6 |
 | | The same with that option | 14 / 43, 6.7 / 25, 32 / 82, 26 / 66; steal 1.5 to 3.5, so it does not count |
+| 36f9ba86 | `publishing` standalone, 300 s | 10x: 5.05 / 21.1; steal 0.7 |
+| | PostgreSQL, 300 s | 10x: 5.4 / 2,640, with 178,453 failures; steal 0.1 |
+| | `vandel`, 300 s | 4x: 3.0 / 42; the hot node's updates 221; steal 0.0 |
+| | `publishing`, three servers, 300 s | 8x: 4.2 / 45; steal 0.1 |
+| | `bench batch`, and `bench overload` at 12x for 60 s | [Published](../docs/performance.md#flow-control). Goodput was 57%, where 9x for 12 s had 135 and 141% on earlier commits. The cause was not traced |
+
+We chose the scales of the five-minute runs from the steps, and all four were too high. So this commit has no score, and each run was made once. It predates the fix of bug 652.
 
 Two collector threads held one step of five, as did the default. They may help at 12x and 13x, but one pair does not show that, so the launcher is unchanged.
 
