@@ -45,14 +45,16 @@ class DivergedMemberTest {
       try (TidemarkClient client = connectClient(cluster.start().getClientAddress(2))) {
         oid = client.run((Transaction tx) -> tx.create(value));
       }
-      List.of(2, 0, 1).forEach(cluster::stopServer);
+      cluster.stopServer(2);
+      long divergedIndex = Math.max(getAppliedIndex(cluster, 0), getAppliedIndex(cluster, 1));
+      List.of(0, 1).forEach(cluster::stopServer);
       for (int index : List.of(0, 1)) {
         FileTrees.deleteTree(cluster.getDataDirectory(index));
         Files.move(snapshots.resolve("" + index), cluster.getDataDirectory(index));
         runOverride("trust-disk", cluster, index);
         cluster.startServer(index);
       }
-      writeUntilLogIsPurged(cluster);
+      writeUntilLogIsPurged(cluster, divergedIndex);
       // A primary would still have the entries in memory.
       cluster.stop();
       List.of(0, 1).forEach(cluster::startServer);
@@ -149,13 +151,20 @@ class DivergedMemberTest {
         .contains("Exported 1 objects");
   }
 
-  private static void writeUntilLogIsPurged(LocalCluster cluster) {
+  private static long getAppliedIndex(LocalCluster cluster, int serverIndex) {
+    return cluster.findStatus(serverIndex).orElseThrow().appliedIndex();
+  }
+
+  private static void writeUntilLogIsPurged(LocalCluster cluster, long divergedIndex) {
     cluster.awaitServing(0);
     cluster.awaitServing(1);
     byte[] data = new byte[128 << 10];
     new Random(1).nextBytes(data);
     try (TidemarkClient client = connectClient(cluster.getServers())) {
-      // These commits take the log past the last index of server 2.
+      while (getAppliedIndex(cluster, 0) < divergedIndex) {
+        long _ = client.run((Transaction tx) -> tx.create(new byte[1]));
+      }
+      // Server 2 may have logged a few entries beyond divergedIndex.
       for (int count = 0; count < 20; count++) {
         long _ = client.run((Transaction tx) -> tx.create(data));
       }
