@@ -1,4 +1,4 @@
-"""Writes experiments/latency-plot/latency.svg from steps.csv, which has the p99 in ms of each benchmark step."""
+"""Writes latency.svg from steps.csv, which has the p99 in ms of each benchmark step."""
 
 import csv
 import math
@@ -64,7 +64,7 @@ def write_plot() -> None:
             origin = f"{45 + 410 * column_index} {70 + 270 * row_index}"
             elements.append(f'<g transform="translate({origin})">')
             elements += [*draw_panel(workload_steps, transaction), "</g>"]
-    (DIRECTORY.parents[1] / "experiments/latency-plot/latency.svg").write_text("\n".join([*elements, "</svg>\n"]))
+    (DIRECTORY / "latency.svg").write_text("\n".join([*elements, "</svg>\n"]))
 
 
 if __name__ == "__main__":
