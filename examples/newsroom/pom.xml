@@ -14,7 +14,7 @@
 
   <properties>
     <java.version>25</java.version>
-    <tidemark.version>0.4.0</tidemark.version>
+    <tidemark.version>0.5.0</tidemark.version>
   </properties>
 
   <!-- The archive's Maven repository. In a checkout, `bin/maven -Pquick install` takes its place. -->
