@@ -196,7 +196,7 @@ class RollingUpgradeTest {
         .hasStackTraceContaining("CopyReceiver");
     assertThat(cluster.getDataDirectory(2).resolve("identity.toml"))
         .content()
-        .contains("format_version = " + OLD_LEVEL);
+        .contains("format_version = " + FormatLevels.MIN);
 
     restartServer(2, NEW_LEVEL);
     waitUntilServingAt(NEW_LEVEL);

@@ -13,6 +13,7 @@ import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.server.directory.DataDirectory;
 import dev.tidemark.server.directory.InitCommand;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,8 +167,11 @@ class InterruptedRecoveryTest {
     Path identityFile = source.resolve("server-0/data/identity.toml");
     String identity = Files.readString(identityFile);
 
-    Files.writeString(identityFile, identity.replace("format_version = 3", "format_version = 4"));
-    runRecover().assertFailure(ExitCode.USAGE, "has format level 4");
+    int newerLevel = FormatLevels.MAX + 1;
+    Files.writeString(
+        identityFile,
+        identity.replaceFirst("format_version = \\d+", "format_version = " + newerLevel));
+    runRecover().assertFailure(ExitCode.USAGE, "has format level " + newerLevel);
 
     Files.writeString(identityFile, identity);
     Files.writeString(configFile, ancestorConfig);

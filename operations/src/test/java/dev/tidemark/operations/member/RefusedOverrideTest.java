@@ -80,7 +80,8 @@ class RefusedOverrideTest {
       Path identityFile = cluster.getDataDirectory(0).resolve("identity.toml");
       Files.writeString(
           identityFile,
-          Files.readString(identityFile).replace("format_version = 3", "format_version = 2"));
+          Files.readString(identityFile)
+              .replaceFirst("format_version = \\d+", "format_version = 2"));
       Path configFile = cluster.getDirectory().getConfigFile(0);
 
       TestCluster.runMember(ExitCode.USAGE, "recover", "--config", configFile);

@@ -14,8 +14,14 @@ public final class FormatLevels {
    */
   public static final int MIN = 3;
 
+  /**
+   * The level of release 0.5. A primary logs it once every member has reported it, so a new cluster
+   * also runs at {@link #MIN} for its first seconds.
+   */
+  public static final int RELEASE_0_5 = 4;
+
   /** The highest level that this release reads. */
-  public static final int MAX = 3;
+  public static final int MAX = 4;
 
   private FormatLevels() {}
 }

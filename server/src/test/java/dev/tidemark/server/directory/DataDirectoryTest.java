@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.config.ServerConfig;
+import dev.tidemark.server.state.FormatLevels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,9 +67,12 @@ class DataDirectoryTest {
   void aNewerFormatIsRefused() throws IOException {
     ServerConfig config = initializeCluster(1);
     Path identity = config.getDataDirectory().resolve("identity.toml");
+    int newerLevel = FormatLevels.MAX + 1;
     Files.writeString(
-        identity, Files.readString(identity).replace("format_version = 3", "format_version = 4"));
-    assertThatThrownBy(() -> DataDirectory.open(config)).hasMessageContaining("has format level 4");
+        identity,
+        Files.readString(identity).replace("format_version = 3", "format_version = " + newerLevel));
+    assertThatThrownBy(() -> DataDirectory.open(config))
+        .hasMessageContaining("has format level " + newerLevel);
   }
 
   @Test
