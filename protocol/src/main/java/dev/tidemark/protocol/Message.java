@@ -144,10 +144,12 @@ public sealed interface Message {
    *
    * @param claimedOid the highest claimed OID that the server knows, or 0. The client must not use
    *     an OID up to it from its pool. Tagged
+   * @param serverAddresses the client addresses of the members, or empty if they have not changed
+   *     since the welcome or pong that last named them. Tagged
    */
-  record Pong(long sendNanos, long claimedOid) implements Message {
+  record Pong(long sendNanos, long claimedOid, List<String> serverAddresses) implements Message {
     public Pong(long sendNanos) {
-      this(sendNanos, 0);
+      this(sendNanos, 0, List.of());
     }
   }
 

@@ -66,7 +66,7 @@ final class ScriptedServer {
   final ChangeLog changeLog;
   final ServerCore core;
   final List<ReplicatedState> checkpoints = new ArrayList<>();
-  final List<Member> members;
+  List<Member> members;
   long freeBytes = 1L << 40;
   double cpuLoad;
   Instant wallTime = Instant.parse("2027-01-01T00:00:00Z");

@@ -31,6 +31,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.context.ServerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -315,6 +316,18 @@ class ServerCoreTest {
     runFor(Duration.ofSeconds(2));
     assertThat(first.received).contains(new KeepAlive()).doesNotContain(new Pong(42));
     assertThat(first.received.getLast()).isInstanceOf(Goodbye.class);
+  }
+
+  @Test
+  void onlyTheFirstPongAfterAMembershipChangeNamesTheMembers() {
+    Member self = server.members.getFirst();
+    server.members = List.of(self, new Member(7, "new:1", "new:2", false));
+    for (long sendNanos : new long[] {42, 43}) {
+      first.submit(new Ping(sendNanos, first.watermark, first.watermark, true));
+      runFor(Duration.ofMillis(100));
+    }
+    assertThat(first.received)
+        .containsSubsequence(new Pong(42, 0, List.of(self.clientAddress(), "new:1")), new Pong(43));
   }
 
   @Test

@@ -115,6 +115,9 @@ public final class LinkManager {
     lastPongNanos = pong.sendNanos();
     session.oidPool.discardOidsBelow(pong.claimedOid() + 1);
     heartbeat.recordPong(pong, nowNanos);
+    if (!pong.serverAddresses().isEmpty()) {
+      servers.addMembers(link.address, pong.serverAddresses());
+    }
     if (state instanceof CatchingUp) {
       state = new Serving(link);
       servers.recordSuccess(link.address);

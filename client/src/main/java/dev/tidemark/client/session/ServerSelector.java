@@ -47,6 +47,7 @@ final class ServerSelector {
   /** In this client's random order. */
   private final List<String> addresses = new ArrayList<>();
 
+  private List<String> reportedMembers = List.of();
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   ServerSelector(SessionOptions options, RandomGenerator random) {
@@ -154,11 +155,14 @@ final class ServerSelector {
   }
 
   /**
-   * Adds the members that the server at {@code address} reported. A server that does not list that
-   * address is behind a proxy or address translation, so its list may be unreachable from here.
+   * Adds the members that the server at {@code address} reported. A server that neither lists that
+   * address, nor was listed before its removal, is behind a proxy or address translation, so its
+   * list may be unreachable from here.
    */
   void addMembers(String address, List<String> members) {
-    if (options.discoverServers() && members.contains(address)) {
+    if (options.discoverServers()
+        && (members.contains(address) || reportedMembers.contains(address))) {
+      reportedMembers = members;
       rankAddresses(Stream.concat(options.servers().stream(), members.stream()).toList());
     }
   }
@@ -166,6 +170,7 @@ final class ServerSelector {
   /** Keeps the order of the known addresses, so that a new server takes only its own share. */
   private void rankAddresses(List<String> current) {
     addresses.retainAll(current);
+    untried.retainAll(current);
     measurements.keySet().retainAll(current);
     sitesByAddress.keySet().retainAll(current);
     for (String address : current) {

@@ -56,6 +56,40 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
+  void clientConnectsToAMemberThatOnlyAPongHasNamed() {
+    reportMembers("a:1", "b:1", "c:1");
+
+    assertThat(listAttemptedAddresses()).containsOnly("a:1", "b:1", "c:1");
+  }
+
+  @Test
+  void clientAcceptsTheMembersOfAServerThatWasRemoved() {
+    reportMembers("a:1", "b:1", "c:1");
+    reportMembers("d:1");
+
+    assertThat(listAttemptedAddresses()).containsOnly("a:1", "b:1", "d:1");
+  }
+
+  @Test
+  void clientIgnoresTheMembersOfAServerBehindAProxy() {
+    reportMembers("c:1", "d:1");
+
+    assertThat(listAttemptedAddresses()).containsOnly("a:1", "b:1");
+  }
+
+  private void reportMembers(String... addresses) {
+    server.push(new Message.Pong(server.getLastPing().sendNanos(), 0, List.of(addresses)));
+  }
+
+  /** Fails every connection for two rounds of attempts. */
+  private List<String> listAttemptedAddresses() {
+    for (int count = 0; count < 8; count++) {
+      breakConnection();
+    }
+    return connections.stream().map(ScriptedConnection::getRemoteAddress).toList();
+  }
+
+  @Test
   void oneSlowMeasurementMovesNoClient() {
     roundTrips.put(server.getRemoteAddress(), Duration.ofMillis(30));
     while (connections.size() < 3

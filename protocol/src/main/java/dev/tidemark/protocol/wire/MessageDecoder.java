@@ -133,7 +133,7 @@ final class MessageDecoder {
           new ChangeSummary(
               in.getLong(), in.getLong(), in.getUuid(), in.getBytes(), in.getBoolean());
       case PING -> new Ping(in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
-      case PONG -> new Pong(in.getLong(), TaggedFields.read(in).getLong(Tag.CLAIMED_OID, 0));
+      case PONG -> decodePong(in);
       case DEGRADED -> new Message.Degraded();
       case KEEP_ALIVE -> new KeepAlive();
       case LOAD -> new Load(in.getLong(), in.getLongs(MAX_ELEMENTS));
@@ -204,6 +204,13 @@ final class MessageDecoder {
       case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
       case ADMIN_REPLY -> new AdminReply(in.getBytes());
     };
+  }
+
+  private static Pong decodePong(FieldReader in) {
+    long sendNanos = in.getLong();
+    TaggedFields tagged = TaggedFields.read(in);
+    return new Pong(
+        sendNanos, tagged.getLong(Tag.CLAIMED_OID, 0), tagged.getStrings(Tag.SERVER_ADDRESSES));
   }
 
   private static Identity decodeIdentity(FieldReader in) {

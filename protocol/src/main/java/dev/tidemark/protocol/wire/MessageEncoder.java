@@ -92,6 +92,7 @@ final class MessageEncoder {
       case Pong m -> {
         out.putEnum(MessageType.PONG).putLong(m.sendNanos());
         TaggedFields.putLong(out, Tag.CLAIMED_OID, m.claimedOid(), 0);
+        TaggedFields.putStrings(out, Tag.SERVER_ADDRESSES, m.serverAddresses());
       }
       case Hello m -> encodeHello(m, out.putEnum(MessageType.HELLO));
       case ControlHello m ->

@@ -1,7 +1,10 @@
 package dev.tidemark.protocol.wire;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,7 +24,8 @@ final class TaggedFields {
     CLIENT_MICROS,
     MAX_FORMAT_LEVEL,
     WRITER,
-    OVERDUE
+    OVERDUE,
+    SERVER_ADDRESSES
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -45,6 +49,15 @@ final class TaggedFields {
     out.putEnum(tag).putString(value);
   }
 
+  /** Appends the field unless {@code values} is empty. */
+  static void putStrings(FieldWriter out, Tag tag, List<String> values) {
+    if (!values.isEmpty()) {
+      FieldWriter field = new FieldWriter();
+      values.forEach(field::putString);
+      out.putEnum(tag).putBytes(Arrays.copyOf(field.buffer.array(), field.buffer.position()));
+    }
+  }
+
   /** Reads the rest of the message. */
   static TaggedFields read(FieldReader in) {
     if (in.getRemainingBytes() == 0) {
@@ -66,6 +79,20 @@ final class TaggedFields {
     return value == null
         ? absentValue
         : new FieldReader(ByteBuffer.wrap(value), value.length).getLong();
+  }
+
+  /** Returns an empty list if the field is absent. */
+  List<String> getStrings(Tag tag) {
+    byte[] value = values.get(tag);
+    if (value == null) {
+      return List.of();
+    }
+    FieldReader field = new FieldReader(ByteBuffer.wrap(value), value.length);
+    List<String> strings = new ArrayList<>();
+    while (field.getRemainingBytes() > 0) {
+      strings.add(field.getString());
+    }
+    return strings;
   }
 
   /** Returns an empty string if the field is absent. */

@@ -39,6 +39,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ final class ClientSession extends Session {
   private final Deque<PendingPing> pings = new ArrayDeque<>();
   private @Nullable InvalidationCursor cursor;
   private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
+  private List<String> reportedAddresses = List.of();
   private long pinnedTid = Long.MAX_VALUE;
   private long lastPingNanos;
   private long lastStreamNanos;
@@ -276,8 +278,7 @@ final class ClientSession extends Session {
       answered = pings.removeFirst();
     }
     if (answered != null) {
-      stream.sendAfter(
-          confirmation.tid(), 0, new Pong(answered.sendNanos(), context.claimedOid().getAsLong()));
+      stream.sendAfter(confirmation.tid(), 0, createPong(answered));
       waitingSinceNanos = getNanos();
     }
     if (urgent) {
@@ -288,8 +289,16 @@ final class ClientSession extends Session {
     return !pings.isEmpty();
   }
 
+  private Pong createPong(PendingPing ping) {
+    List<String> addresses = context.listServerAddresses();
+    List<String> changedAddresses = addresses.equals(reportedAddresses) ? List.of() : addresses;
+    reportedAddresses = addresses;
+    return new Pong(ping.sendNanos(), context.claimedOid().getAsLong(), changedAddresses);
+  }
+
   private InvalidationCursor sendWelcome() {
     Welcome welcome = handshake.createWelcome();
+    reportedAddresses = welcome.identity().serverAddresses();
     connection.send(0, welcome);
     cursor =
         new InvalidationCursor(

@@ -51,6 +51,10 @@ public record SessionContext(
         members.stream().map(Member::id).toList().indexOf(environment.memberId()));
   }
 
+  List<String> listServerAddresses() {
+    return environment.log().getMembers().stream().map(Member::clientAddress).toList();
+  }
+
   /**
    * A copy of a recovered cluster inherits its list, but has retired nothing, and attracts no
    * client.
