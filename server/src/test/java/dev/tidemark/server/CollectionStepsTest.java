@@ -2,6 +2,7 @@ package dev.tidemark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.GarbageOptions;
@@ -20,7 +21,9 @@ import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.IndexVisitor;
 import dev.tidemark.transport.tls.Role;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +103,26 @@ class CollectionStepsTest {
     client.call(new Finish(open.commitId(), 0));
     server.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(requestRun(1, NOW).sweptCount()).isEqualTo(1);
+  }
+
+  /** The index may have a page for each 16 KiB of the heap, so a run must take far less. */
+  @Test
+  void markingOfScatteredOidsTakesLittleHeap() {
+    int pageCount = 250;
+    client.call(new AllocateOids(0, (pageCount + 1L) << 17));
+    long[] liveOids = LongStream.rangeClosed(1, pageCount).map(page -> page << 17).toArray();
+    for (long oid : liveOids) {
+      client.commit(createWrite(oid), createWrite(oid + 1));
+    }
+    client.commit(new Write(0, Write.BLIND, Envelope.encode(new byte[1], liveOids, true)));
+    requestRun(1, NOW.withDryRun(true)); // Loads the classes.
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    requestRun(2, NOW.withDryRun(true));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(pageCount * 8192L);
+    assertThat(requestRun(2, NOW.withDryRun(true)).garbageCount()).isEqualTo(pageCount + 2);
   }
 
   /** Returns the snapshot of a run that has paused, and that a later commit has followed. */

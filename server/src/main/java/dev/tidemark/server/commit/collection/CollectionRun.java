@@ -42,6 +42,7 @@ final class CollectionRun {
 
   private final CollectionContext context;
   private final StoreReader store;
+  private final BitmapMemory memory = new BitmapMemory();
   private long runId;
   private GarbageReport report;
   private @Nullable Refused refusal;
@@ -60,7 +61,7 @@ final class CollectionRun {
   }
 
   void startMarking(GarbageOptions options) {
-    GarbageSearch search = new GarbageSearch(context, options, report.snapshotTid());
+    GarbageSearch search = new GarbageSearch(context, memory, options, report.snapshotTid());
     completePass(search, options.dryRun() ? this::finish : () -> guardCandidates(search));
   }
 
@@ -72,7 +73,7 @@ final class CollectionRun {
     context.runInBackground(
         () -> {
           try {
-            RetiredSet set = RetiredSet.readFrom(store, lastTid);
+            RetiredSet set = RetiredSet.readFrom(store, lastTid, memory);
             return () -> startSweep(set, store.getCurrentTid(GarbageOptions.FIRST_RETIRED_SET_OID));
           } catch (DamagedRecordException damage) {
             LOGGER.error(
@@ -184,7 +185,7 @@ final class CollectionRun {
     RetiredSet set = new RetiredSet(runId, report, garbageOids);
     runStep(
         () -> {
-          List<Write> writes = set.encodeWrites();
+          List<Write> writes = set.encodeWrites(context.heapBytes());
           return () -> retireGarbage(set, writes);
         });
   }
@@ -277,8 +278,11 @@ final class CollectionRun {
     finish();
   }
 
-  private void finish() {
+  /** Ends the run. No background step may be running, as is the case while it is paused. */
+  void finish() {
     context.guard().releaseObjects();
+    memory.close();
+    pausedStep = null;
     report = report.withPhase(Phase.DONE);
   }
 }

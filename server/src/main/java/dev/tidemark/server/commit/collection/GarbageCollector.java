@@ -163,6 +163,7 @@ public final class GarbageCollector {
 
   private void dropRun(CollectionRun paused) {
     runsById.values().removeIf(paused::equals);
+    paused.finish();
     run = null;
   }
 

@@ -23,6 +23,7 @@ final class GarbageSearch {
 
   private final CollectionContext context;
   private final StoreReader store;
+  private final BitmapMemory memory;
   private final Marker marker;
   private final long snapshotTid;
   private Stage stage = Stage.FINDING_ROOTS;
@@ -33,16 +34,20 @@ final class GarbageSearch {
 
   private long nextIndexOid;
   private long objectCount;
-  private OidBitmap garbageOids = new OidBitmap();
+  private OidBitmap garbageOids;
   private long garbageCount;
   private long garbageBytes;
 
-  GarbageSearch(CollectionContext context, GarbageOptions options, long snapshotTid) {
+  GarbageSearch(
+      CollectionContext context, BitmapMemory memory, GarbageOptions options, long snapshotTid) {
     this.context = context;
     this.store = context.getStore();
+    this.memory = memory;
     this.snapshotTid = snapshotTid;
+    garbageOids = new OidBitmap(memory);
     markedTid = context.getState().getLastTid();
-    marker = new Marker(context, snapshotTid, markedTid, options.importedReferencesVerified());
+    marker =
+        new Marker(context, memory, snapshotTid, markedTid, options.importedReferencesVerified());
   }
 
   /** Does one step, and returns whether the pass is complete. */
@@ -63,7 +68,7 @@ final class GarbageSearch {
         if (marker.advanceTo(markedTid)) {
           candidateTid = Math.min(candidateTid, markedTid);
           nextIndexOid = 0;
-          garbageOids = new OidBitmap();
+          garbageOids = new OidBitmap(memory);
           garbageCount = 0;
           garbageBytes = 0;
           stage = Stage.LISTING;

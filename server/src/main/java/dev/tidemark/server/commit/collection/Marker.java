@@ -52,8 +52,8 @@ final class Marker {
   private final long snapshotTid;
   private final boolean importedReferencesVerified;
   private final int stepOids;
-  private final OidBitmap markedOids = new OidBitmap();
-  private final OidBitmap pendingOids = new OidBitmap();
+  private final OidBitmap markedOids;
+  private final OidBitmap pendingOids;
   private final LongArrayList frontier = new LongArrayList();
 
   /** The commits that only corrected reference lists, up to {@link #startTid}. */
@@ -68,6 +68,7 @@ final class Marker {
 
   Marker(
       CollectionContext context,
+      BitmapMemory memory,
       long snapshotTid,
       long startTid,
       boolean importedReferencesVerified) {
@@ -78,6 +79,8 @@ final class Marker {
     this.snapshotTid = snapshotTid;
     this.startTid = startTid;
     this.importedReferencesVerified = importedReferencesVerified;
+    markedOids = new OidBitmap(memory);
+    pendingOids = new OidBitmap(memory);
     readTid = snapshotTid;
   }
 

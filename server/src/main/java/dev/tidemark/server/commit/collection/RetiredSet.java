@@ -3,6 +3,7 @@ package dev.tidemark.server.commit.collection;
 import static dev.tidemark.protocol.GarbageOptions.END_RETIRED_SET_OID;
 import static dev.tidemark.protocol.GarbageOptions.FIRST_RETIRED_SET_OID;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -29,41 +30,70 @@ import org.jspecify.annotations.Nullable;
  */
 public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
   private static final byte VERSION = 1;
-  private static final int PAGES_PER_OBJECT = 16;
+  private static final int MIN_PAGES_PER_OBJECT = 16;
+  private static final int MAX_PAGE_OBJECTS =
+      (int) (END_RETIRED_SET_OID - FIRST_RETIRED_SET_OID - 1);
 
-  /** Returns the writes that store it. */
-  List<Write> encodeWrites() {
+  /** The encoded set exists before the commit's admission, in the heap that no share uses. */
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;
+
+  /** The simulation's heaps have a few hundred kibibytes. */
+  private static final int MIN_ENCODED_LIMIT_BYTES = 1 << 20;
+
+  /** Returns the writes that store it, or refuses if they need more than {@code heapBytes}. */
+  List<Write> encodeWrites(long heapBytes) {
     ByteBuffer header = ByteBuffer.allocate(1 + 6 * Long.BYTES).put(VERSION).putLong(runId);
     header.putLong(report.snapshotTid()).putLong(report.objectCount());
     header.putLong(report.tracedCount()).putLong(report.garbageCount());
     List<Write> writes = new ArrayList<>();
-    addWrite(writes, header.putLong(report.garbageBytes()).array());
+    addWrite(writes, encodeEnvelope(header.putLong(report.garbageBytes()).array()));
     long[] pageNumbers = oids.listPageNumbers();
-    for (int firstIndex = 0; firstIndex < pageNumbers.length; firstIndex += PAGES_PER_OBJECT) {
-      int pageCount = Math.min(PAGES_PER_OBJECT, pageNumbers.length - firstIndex);
+    int pagesPerObject =
+        Math.max(MIN_PAGES_PER_OBJECT, Math.ceilDiv(pageNumbers.length, MAX_PAGE_OBJECTS));
+    long maxBytes = Math.max(MIN_ENCODED_LIMIT_BYTES, heapBytes / HEAP_BYTES_PER_ENCODED_BYTE);
+    long encodedBytes = 0;
+    for (int firstIndex = 0; firstIndex < pageNumbers.length; firstIndex += pagesPerObject) {
+      int pageCount = Math.min(pagesPerObject, pageNumbers.length - firstIndex);
       ByteBuffer data = ByteBuffer.allocate(pageCount * OidBitmap.ENCODED_PAGE_BYTES);
       for (int index = 0; index < pageCount; index++) {
         oids.writePage(pageNumbers[firstIndex + index], data);
       }
-      addWrite(writes, data.array());
+      byte[] envelope = encodeEnvelope(data.array());
+      encodedBytes += envelope.length;
+      if (encodedBytes <= maxBytes) {
+        addWrite(writes, envelope);
+      }
+    }
+    if (encodedBytes > maxBytes) {
+      throw new Marker.RefusalException(
+          "The set of the garbage's OIDs takes %s. Start every server with a heap of more than %s"
+              .formatted(
+                  Units.formatBytes(encodedBytes),
+                  Units.formatBytes(encodedBytes * HEAP_BYTES_PER_ENCODED_BYTE)));
     }
     return writes;
   }
 
   /** Reads the set that exists at {@code tid}, which is the last one. */
-  static RetiredSet readFrom(StoreReader store, long tid) {
-    return decodeObjects(oid -> store.getCurrentTid(oid) > 0 ? loadData(store, oid, tid) : null);
+  static RetiredSet readFrom(StoreReader store, long tid, BitmapMemory memory) {
+    return decodeObjects(
+        oid -> store.getCurrentTid(oid) > 0 ? loadData(store, oid, tid) : null, memory);
   }
 
   /** Decodes an existing set. {@code dataByOid} returns null for an absent object. */
   public static RetiredSet decodeObjects(LongFunction<@Nullable ByteBuffer> dataByOid) {
+    return decodeObjects(dataByOid, new BitmapMemory());
+  }
+
+  private static RetiredSet decodeObjects(
+      LongFunction<@Nullable ByteBuffer> dataByOid, BitmapMemory memory) {
     ByteBuffer header = Objects.requireNonNull(dataByOid.apply(FIRST_RETIRED_SET_OID));
     byte version = header.get();
     if (version != VERSION) {
       throw new IllegalStateException(
           "The retired set has version %s; this server reads %s".formatted(version, VERSION));
     }
-    OidBitmap oids = new OidBitmap();
+    OidBitmap oids = new OidBitmap(memory);
     for (long oid = FIRST_RETIRED_SET_OID + 1; oid < END_RETIRED_SET_OID; oid++) {
       ByteBuffer data = dataByOid.apply(oid);
       if (data == null) {
@@ -96,14 +126,12 @@ public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
         .takeWhile(oid -> store.getCurrentTid(oid) > 0);
   }
 
-  private static void addWrite(List<Write> writes, byte[] data) {
-    long oid = FIRST_RETIRED_SET_OID + writes.size();
-    if (oid == END_RETIRED_SET_OID) {
-      throw new Marker.RefusalException(
-          "The garbage is spread over more than 2 billion OIDs, which one commit cannot retire");
-    }
-    byte[] envelope = Envelope.encode(data, AddedReferences.NONE, true);
-    writes.add(new Write(oid, Write.BLIND, Compression.compress(envelope)));
+  private static void addWrite(List<Write> writes, byte[] envelope) {
+    writes.add(new Write(FIRST_RETIRED_SET_OID + writes.size(), Write.BLIND, envelope));
+  }
+
+  private static byte[] encodeEnvelope(byte[] data) {
+    return Compression.compress(Envelope.encode(data, AddedReferences.NONE, true));
   }
 
   private static ByteBuffer loadData(StoreReader store, long oid, long tid) {
