@@ -66,6 +66,7 @@ public final class CopyReceiver {
 
   private final CopySourceSelector selector = new CopySourceSelector();
   private final CopyBackoff backoff = new CopyBackoff();
+  private final SourceStallDetector stallDetector = new SourceStallDetector();
   private final AtomicLong lastReportNanos = new AtomicLong();
   private final int memberId;
   private final CopyDirectories directories;
@@ -168,7 +169,8 @@ public final class CopyReceiver {
   private void copyStore(Member peer, Export export, ReplicatedState state, CopyPeers peers)
       throws IOException {
     boolean isResumed =
-        StoreDownload.prepareDirectory(directories, state, isBaseDamaged ? null : host.findBase());
+        StoreDownload.prepareDirectory(
+            directories, state, isBaseDamaged ? null : host.findBase(), stallDetector);
     ProgressMeter meter = new ProgressMeter(export.liveBytes(), System::nanoTime);
     int maxBytes =
         Math.clamp(

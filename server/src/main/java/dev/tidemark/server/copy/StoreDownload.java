@@ -105,22 +105,30 @@ public final class StoreDownload implements AutoCloseable {
    * to the files of {@code base} unless that is null.
    *
    * @return whether it has kept one
-   * @throws ControlException if {@code target} is merely behind the incomplete copy
+   * @throws ControlException if {@code target} is merely behind the incomplete copy, unless {@code
+   *     stallDetector} finds that it does not catch up
    */
   public static boolean prepareDirectory(
-      CopyDirectories directories, ReplicatedState target, @Nullable Base base) throws IOException {
+      CopyDirectories directories,
+      ReplicatedState target,
+      @Nullable Base base,
+      SourceStallDetector stallDetector)
+      throws IOException {
     CopyProgress earlier = CopyProgress.readFrom(directories.disk(), directories.getProgressFile());
     if (earlier != null && target.continuesState(earlier.target())) {
+      stallDetector.reset();
       return true;
     }
     if (earlier != null
         && target.getPosition().term() <= earlier.target().getPosition().term()
-        && target.getPosition().index() < earlier.target().getPosition().index()) {
+        && target.getPosition().index() < earlier.target().getPosition().index()
+        && !stallDetector.recordAttempt(target.getPosition().index())) {
       throw new ControlException(
           ErrorCode.OVERLOADED,
           "The source is at index %s, behind the incomplete copy at %s"
               .formatted(target.getPosition().index(), earlier.target().getPosition().index()));
     }
+    stallDetector.reset();
     directories.deleteIncoming();
     StateDirectory incoming = directories.getIncoming();
     directories.disk().createDirectories(incoming.path());

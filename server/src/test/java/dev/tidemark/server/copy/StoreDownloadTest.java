@@ -9,9 +9,11 @@ import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.replication.LogPosition;
 import dev.tidemark.server.directory.CopyDirectories;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.state.TestStates;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.SegmentSettings;
@@ -43,6 +45,7 @@ class StoreDownloadTest {
   private static final Path STORE_PATH = Path.of("/store");
 
   private final List<SegmentObjectStore> stores = new ArrayList<>();
+  private final SourceStallDetector stallDetector = new SourceStallDetector();
   private ReplicatedState state = createState();
   private MemoryDisk disk = new MemoryDisk(1);
   private UnaryOperator<byte[]> network = UnaryOperator.identity();
@@ -73,6 +76,30 @@ class StoreDownloadTest {
     downloadStore(source, Integer.MAX_VALUE);
 
     assertThat(sentCount).isEqualTo(16 + OBJECT_COUNT);
+  }
+
+  @Test
+  void waitsForSourceBehindIncompleteCopyOnlyWhileItAdvances() throws IOException {
+    SegmentObjectStore source = createSource(new MemoryDisk(2), 1 << 20);
+    state = createStateAt(10);
+    downloadStore(source, 8);
+
+    for (long sourceIndex : new long[] {8, 9}) {
+      state = createStateAt(sourceIndex);
+      for (int count = 0; count < SourceStallDetector.MAX_ATTEMPT_COUNT; count++) {
+        assertThatThrownBy(() -> downloadStore(source, Integer.MAX_VALUE))
+            .hasMessageContaining("behind the incomplete copy");
+      }
+    }
+    downloadStore(source, Integer.MAX_VALUE);
+
+    assertThat(sentCount).isEqualTo(16 + OBJECT_COUNT);
+    assertCopyIsComplete();
+  }
+
+  /** No such state continues another. */
+  private static ReplicatedState createStateAt(long index) {
+    return TestStates.moveTo(createState(), new LogPosition(1, index));
   }
 
   @Test
@@ -163,7 +190,7 @@ class StoreDownloadTest {
 
   /** Each step copies two objects. */
   private void downloadStore(SegmentObjectStore source, int maxStepCount) throws IOException {
-    StoreDownload.prepareDirectory(getDirectories(), state, null);
+    StoreDownload.prepareDirectory(getDirectories(), state, null, stallDetector);
     try (StoreSnapshot snapshot =
             source.openSnapshot(state.getHorizonTid(), state.getLastTid(), Long.MAX_VALUE);
         StoreDownload download =

@@ -78,7 +78,8 @@ final class SimulatedCopy implements VersionSource {
       StoredState receiver, ReplicatedState receiverState, CopyRepair.VersionFinder finder)
       throws IOException {
     StoreDownload.Base base = StoreDownload.Base.findBase(receiverState, receiver.getStore());
-    if (StoreDownload.prepareDirectory(receiver.getCopyDirectories(), checkpoint, base)) {
+    if (StoreDownload.prepareDirectory(
+        receiver.getCopyDirectories(), checkpoint, base, receiver.stallDetector)) {
       simulator.count(Coverage.RESUMED_STORE_COPY);
     }
     download =

@@ -1,5 +1,6 @@
 package dev.tidemark.testkit.simulation;
 
+import dev.tidemark.server.copy.SourceStallDetector;
 import dev.tidemark.server.directory.CopyDirectories;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.CheckpointCodec;
@@ -39,6 +40,7 @@ final class StoredState {
     T run() throws IOException;
   }
 
+  final SourceStallDetector stallDetector = new SourceStallDetector();
   private final Simulator simulator;
   private final MemoryDisk disk;
   private final StateDirectory directory;
