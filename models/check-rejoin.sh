@@ -18,9 +18,12 @@ done
 two_moved_servers=(-DVOTERS=3 -DMOVES=2 -DLOSSES=0 -DREBOOTS=2 -DENTRIES=1)
 check_result violated "${two_moved_servers[@]}" -DUNBOUND_ASSIGNMENT
 recovery=(-DRECOVERY=1 -DLOSSES=0 -DREBOOTS=0 -DPAUSES=2 -DTERMS=2)
-for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT; do
+for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT UNVERIFIED_WITNESS STALE_WITNESS; do
   check_result violated -DVOTERS=3 "${recovery[@]}" "-D$mutation"
 done
+paused_server=(-DVOTERS=3 -DPAUSES=1 -DLOSSES=1 -DREBOOTS=0)
+check_result violated "${paused_server[@]}" -DWITNESS_AFTER_RESTART
+check_result violated "${moved_server[@]}" -DPAUSES=1 -DLATE_WITNESS
 four_voters=(-DVOTERS=4 -DTERMS=2 -DREBOOTS=0)
 for mutation in VERIFIED_BY_ELECTION UNBOUND_VOTE KEPT_ACKNOWLEDGMENTS; do
   check_result violated "${four_voters[@]}" -DLOSSES=2 "-D$mutation"
@@ -38,7 +41,8 @@ check_result safe "${deposit[@]}" -DTERMS=2 -DCANDIDACIES=2
 check_result safe -DVOTERS=3 "${recovery[@]}" -DDEPOSITS=1
 check_result safe -DVOTERS=3 "${recovery[@]}"
 check_result safe -DVOTERS=5 "${recovery[@]}" -DCANDIDACIES=2
-check_result safe "${moved_server[@]}"
+check_result safe "${paused_server[@]}"
+check_result safe "${moved_server[@]}" -DPAUSES=1
 check_result safe "${two_moved_servers[@]}"
 check_result safe -DVOTERS=3
 check_result safe "${five_voters[@]}" -DLOSSES=1

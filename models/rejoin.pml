@@ -25,6 +25,9 @@
  * With DEPOSITS, a server moves its marker to a peer (MarkerDeposit.java), and may later be rolled
  * back to the disk that names the token.
  *
+ * A verified server whose marker expires is verified again by the reply of any verified server, its
+ * witness, unless it has voted or appended meanwhile (MarkerExpiry.java).
+ *
  * A server's state names no other server, so sorting the servers removes symmetric states.
  */
 
@@ -79,6 +82,11 @@
  *   NO_EXPIRY             a marker outlasts the recovery
  *   KEPT_NONCE            an unverified server keeps its nonce when its marker expires
  *   NO_RETIREMENT         the survivor can start again
+ *   UNVERIFIED_WITNESS    an unverified server is a witness
+ *   STALE_WITNESS         a witness's reply counts after another expiry
+ * These need PAUSES > 0:
+ *   WITNESS_AFTER_RESTART a witness verifies a server whose marker no longer proves its disk
+ *   LATE_WITNESS          a witness verifies a server that has taken part in Raft (MOVES=1)
  * These need VOTERS=4:
  *   VERIFIED_BY_ELECTION  any three that elect are verified, as after an election by every voter
  *   UNBOUND_VOTE          the vote of a process that is newer than the candidacy counts
@@ -133,6 +141,8 @@
 #define HAS_DEPOSITED known, 21, 1
 #define AWAITS_TOKEN known, 22, 1 /* its disk names the token */
 #define HOLDS_TOKEN known, 23, 1
+#define AWAITS_WITNESS known, 24, 1 /* its marker has expired, but proves its disk */
+#define HAS_WITNESS known, 25, 1 /* a reply is on its way */
 /* The server's nonce in the entry that candidacy c appended at an index, or 0. */
 #define LOGGED_NONCE(c, index) logged, 9 * (c) + 3 * (index) - 12, 7
 
@@ -189,8 +199,16 @@ inline stepDown() {
   SET(s, OWN_CANDIDACY, 0)
 }
 
+inline endWitnessWait() {
+  SET(s, AWAITS_WITNESS, 0);
+  SET(s, HAS_WITNESS, 0)
+}
+
 inline adoptTerm(newTerm) {
   stepDown();
+#ifndef LATE_WITNESS
+  endWitnessWait();
+#endif
 #ifndef LATE_WITHDRAWAL
   SET(s, AWAITS_TOKEN, 0);
 #endif
@@ -399,6 +417,9 @@ inline meetProcess() {
 
 inline endProcess() {
   stepDown();
+#ifndef WITNESS_AFTER_RESTART
+  endWitnessWait();
+#endif
   for (k : 1 .. CANDIDACIES) { SET(s, PROCESS_PRECEDES(k), 0) };
   forgetNonce(s)
 }
@@ -418,7 +439,30 @@ inline expireMarker() {
 #ifndef KEPT_NONCE
   forgetNonce(s);
 #endif
+#ifndef STALE_WITNESS
+  SET(s, HAS_WITNESS, 0);
+#endif
+  SET(s, AWAITS_WITNESS, GET(s, AWAITS_WITNESS) || !GET(s, UNVERIFIED));
   SET(s, UNVERIFIED, 1)
+}
+
+#ifdef UNVERIFIED_WITNESS
+#define IS_WITNESS(i) 1
+#else
+#define IS_WITNESS(i) !GET(i, UNVERIFIED)
+#endif
+
+inline askWitnesses() {
+  for (i : 0 .. VOTERS - 1) {
+    SET(s, HAS_WITNESS, GET(s, HAS_WITNESS) || (i != s && !GET(i, RETIRED) && IS_WITNESS(i)))
+  };
+  skip
+}
+
+inline acceptWitness() {
+  endWitnessWait();
+  SET(s, UNVERIFIED, 0);
+  forgetNonce(s)
 }
 
 /* The command takes longer than the expiry of a marker, and s is the survivor. */
@@ -671,6 +715,8 @@ active proctype cluster() {
             fi
        :: GET(s, HAS_DEPOSITED) && lossCount < LOSSES -> d_step { rollBackToDeposit() }
        :: GET(s, AWAITS_TOKEN) -> d_step { withdrawToken() }
+       :: GET(s, AWAITS_WITNESS) && !GET(s, HAS_WITNESS) -> d_step { askWitnesses() }
+       :: GET(s, HAS_WITNESS) -> d_step { acceptWitness() }
        :: returnCount < RETURNS && GET(s, HAS_OLD_DISK) -> d_step { returnToOldDisk() }
        :: else -> goto next
        fi;

@@ -99,7 +99,7 @@ final class Acknowledger {
   }
 
   /** Withheld acknowledgments close the leader's window until the state machine catches up. */
-  private boolean isApplierOverloaded() {
+  boolean isApplierOverloaded() {
     LogTail tail = context.getLog().getTail();
     return tail.exceedsBacklogLimit() && applier.getAppliedIndex() < tail.getCommitPoint().index();
   }

@@ -53,6 +53,7 @@ final class MarkerDeposit {
   private final Set<Integer> notifiedIds = new HashSet<>();
   private final Set<Integer> repliedIds = new HashSet<>();
   private final NavigableSet<Integer> holderIds = new TreeSet<>();
+  private final Set<Integer> stalledIds = new HashSet<>();
   private boolean stopping;
 
   MarkerDeposit(RaftContext context, RaftThread thread, LogSettings settings, long processId) {
@@ -100,28 +101,38 @@ final class MarkerDeposit {
       context.schedule(() -> checkReplies(silentPeers, deadlineNanos, onReady), POLL_NANOS);
       return;
     }
-    if (context.getLog().isMarkedVerified() && needsDeposit()) {
-      context.getLog().depositMarker(holderIds.first(), token);
+    List<Integer> usableIds = listUsableHolderIds();
+    if (context.getLog().isMarkedVerified() && needsDeposit(usableIds)) {
+      context.getLog().depositMarker(usableIds.getFirst(), token);
       thread.halt();
       LOG.info(
           "Member {} has deposited its disk marker with member {}, which must keep running until this server is back",
           selfId,
-          holderIds.first());
+          usableIds.getFirst());
     }
     onReady.run();
   }
 
+  /** Omits the holders that could not commit a barrier, unless this server needs them anyway. */
+  private List<Integer> listUsableHolderIds() {
+    List<Integer> writingIds = holderIds.stream().filter(id -> !stalledIds.contains(id)).toList();
+    return writingIds.size() >= getMajority() - 1 ? writingIds : List.copyOf(holderIds);
+  }
+
+  private int getMajority() {
+    return context.getConsensus().listVoterIds().size() / 2 + 1;
+  }
+
   /**
-   * Returns whether the running voters are a majority only with this one. A voter that has just
+   * Returns whether {@code usableIds} are a majority only with this voter. A voter that has just
    * shut down counts as running: the whole cluster may be restarting, and the holder may not
    * return.
    */
-  private boolean needsDeposit() {
+  private boolean needsDeposit(List<Integer> usableIds) {
     Set<Integer> voterIds = context.getConsensus().listVoterIds();
-    int majority = voterIds.size() / 2 + 1;
     long availableCount =
-        voterIds.stream().filter(id -> holderIds.contains(id) || hasStoppedRecently(id)).count();
-    return holderIds.size() == majority - 1 && availableCount < majority;
+        voterIds.stream().filter(id -> usableIds.contains(id) || hasStoppedRecently(id)).count();
+    return usableIds.size() == getMajority() - 1 && availableCount < getMajority();
   }
 
   private boolean hasStoppedRecently(int voterId) {
@@ -136,17 +147,20 @@ final class MarkerDeposit {
   }
 
   /** A stopping server refuses, so that two servers never deposit with each other. */
-  void onNotice(Member sender, StopNotice notice) throws IOException {
+  void onNotice(Member sender, StopNotice notice, boolean stalled) throws IOException {
     stopsByVoter.put(sender.id(), new CleanStop(notice.token(), context.getNanos()));
     Set<Integer> voterIds = context.getConsensus().listVoterIds();
     boolean holdsToken =
         !stopping && context.getLog().holdToken(sender.id(), notice.token(), voterIds);
     boolean stopsVerified = stopping && context.getGate().isVerified();
-    context.getNetwork().sendMessage(sender, new StopReply(holdsToken, stopsVerified));
+    context.getNetwork().sendMessage(sender, new StopReply(holdsToken, stopsVerified, stalled));
   }
 
   void onReply(Member sender, StopReply reply) {
     repliedIds.add(sender.id());
+    if (reply.stalled()) {
+      stalledIds.add(sender.id());
+    }
     if (reply.holdsToken()) {
       holderIds.add(sender.id());
     } else if (reply.stopping()) {

@@ -13,6 +13,8 @@ import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
 import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WitnessReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WitnessRequest;
 import dev.tidemark.replication.microraft.peer.Hello;
 import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
@@ -52,6 +54,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   /** Null on a standalone server, which no peer could verify again. */
   private final @Nullable MarkerExpiry markerExpiry;
 
+  private final WitnessSearch witnessSearch;
   private final MarkerDeposit deposit;
   private final MarkerWithdrawal withdrawal;
   private final Handover handover;
@@ -104,10 +107,12 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
             fence,
             applier::getInitialPosition,
             settings.electionTimeout());
+    witnessSearch = new WitnessSearch(this, settings.memberId());
     markerExpiry =
         isStandalone()
             ? null
-            : new MarkerExpiry(this, fence, settings, environment.log().hostClock());
+            : new MarkerExpiry(this, fence, witnessSearch, settings, environment.log().hostClock());
+    verified = gate.isVerified() && (markerExpiry == null || !markerExpiry.hasExpired());
     deposit = new MarkerDeposit(this, thread, settings, fence.getProcessId());
     withdrawal = new MarkerWithdrawal(this, settings.memberId(), fence.getProcessId());
     acknowledger = new Acknowledger(this, applier);
@@ -135,7 +140,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     }
   }
 
-  private void checkForPause() {
+  private void checkForPause() throws IOException {
     if (markerExpiry != null) {
       markerExpiry.checkForPause();
     }
@@ -218,9 +223,14 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       }
       return;
     }
+    if (!witnessSearch.admitMessage(message)) {
+      return;
+    }
     Leadership leading = findLeadership();
     switch (message) {
-      case StopNotice notice -> deposit.onNotice(sender, notice);
+      case WitnessRequest request -> witnessSearch.onRequest(sender, request);
+      case WitnessReply reply -> witnessSearch.onReply(sender, reply);
+      case StopNotice notice -> deposit.onNotice(sender, notice, isStalled());
       case StopReply reply -> deposit.onReply(sender, reply);
       case WithdrawalRequest request -> deposit.onWithdrawal(sender, request);
       case WithdrawalReply reply -> withdrawal.onReply(sender, reply);
@@ -258,7 +268,16 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         }
       }
     }
+    witnessSearch.checkForCandidacy();
     log.commitThrough(consensus.getCommitIndex());
+  }
+
+  /** Returns whether this server cannot acknowledge entries, or is about to stop doing so. */
+  private boolean isStalled() {
+    return applier.isAwaitingCopy()
+        || acknowledger.isApplierOverloaded()
+        || handover.isWriteOverdue()
+        || !listener.hasDiskSpace();
   }
 
   /**
@@ -374,7 +393,8 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       leading.reportChange(members);
       leading.sendUpdates();
       consumedIndex = Math.min(consumedIndex, leading.getConsumedIndex());
-    } else {
+    } else if (!witnessSearch.isPending()) {
+      // The leader would log the nonce of a search, and that entry would fence this server.
       acknowledger.sendAcknowledgment();
     }
     if (!thread.isStopped()) {

@@ -66,6 +66,26 @@ class MarkerDepositTest {
   }
 
   @Test
+  void voterRebootsBesideAVoterWhoseDiskFillsMeanwhile() throws IOException {
+    absent.setDiskFull(true);
+    cluster.shutDown(depositor);
+    cluster.getMachine(absent).suspendComponents(Component.DISK_WRITES);
+    cluster.startAfterReboot(depositor);
+
+    cluster.commit();
+    cluster.getMachine(absent).resumeComponents();
+  }
+
+  @Test
+  void holderThatLacksSpaceServesIfNoOtherVoterRuns() throws IOException {
+    holder.setDiskFull(true);
+    depositMarker();
+    cluster.startAfterReboot(depositor);
+
+    cluster.commit();
+  }
+
+  @Test
   void voterRebootsBesideTwoDeadVotersOfFive() throws IOException {
     cluster.close();
     cluster = new SimulatedLogCluster(new SimulatedRuntime(), 5);

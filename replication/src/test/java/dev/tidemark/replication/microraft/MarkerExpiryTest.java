@@ -133,6 +133,66 @@ class MarkerExpiryTest {
     cluster.commit();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredMarkerCountsOnceAVerifiedVoterAnswers(boolean restartsDuringSearch) {
+    Node paused = majority.getLast();
+    cluster.stop(third);
+    cluster.partition(List.of(paused));
+    pauseServers(List.of(paused), EXPIRY);
+    runtime.runFor(Duration.ofSeconds(10));
+    if (restartsDuringSearch) {
+      cluster.stop(paused);
+      paused.start(false);
+    }
+    runtime.assertHoldsFor(
+        Duration.ofSeconds(5), "the server is unverified", () -> !paused.getLog().isVerified());
+
+    cluster.partition(List.of());
+    cluster.commit();
+  }
+
+  @Test
+  void replyOfAWitnessDoesNotOutlastAnotherPause() {
+    Node witness = majority.getFirst();
+    Node paused = majority.getLast();
+    cluster.stop(third);
+    cluster.getMachine(paused).suspendComponents(Component.values());
+    runtime.runFor(EXPIRY);
+    cluster.getMachine(witness).suspendComponents(Component.RAFT_THREAD);
+    cluster.getMachine(paused).resumeComponents();
+    runtime.runFor(Duration.ofMillis(200));
+    cluster.getMachine(paused).suspendComponents(Component.values());
+    cluster.getMachine(witness).resumeComponents();
+    runtime.runFor(Duration.ofMillis(200));
+    pauseServers(majority, EXPIRY);
+
+    assertMajorityNeedsThirdServer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessVerifiesNoServerThatWasRestored(boolean restoresMarker) throws IOException {
+    Node restored = majority.getLast();
+    cluster.stop(third);
+    cluster.stop(restored);
+    Backup backup = cluster.takeBackup(restored);
+    byte[] marker = cluster.readMarker(restored);
+    restored.start(false);
+    cluster.commit();
+    cluster.stop(restored);
+    runtime.runFor(EXPIRY);
+    cluster.restoreBackup(restored, backup);
+    if (restoresMarker) {
+      cluster.writeMarker(restored, marker);
+      cluster.getMachine(restored).stepWallClock(EXPIRY);
+    }
+    restored.start(false);
+
+    runtime.assertHoldsFor(
+        Duration.ofSeconds(10), "the server is unverified", () -> !restored.getLog().isVerified());
+  }
+
   @Test
   void clusterResumesAfterEveryWallClockHasAdvanced() {
     cluster.getNodes().forEach(node -> cluster.getMachine(node).stepWallClock(Duration.ofHours(1)));

@@ -7,6 +7,8 @@ import dev.tidemark.replication.microraft.peer.DepositMessage.StopNotice;
 import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WitnessReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WitnessRequest;
 import dev.tidemark.replication.microraft.peer.PeerMessage.*;
 import dev.tidemark.replication.microraft.peer.PeerMessage.Health;
 import dev.tidemark.replication.microraft.store.Batch;
@@ -61,6 +63,13 @@ final class PeerCodec {
   private static final int STOP_REPLY = 8;
   private static final int WITHDRAWAL_REQUEST = 9;
   private static final int WITHDRAWAL_REPLY = 10;
+  private static final int WITNESS_REPLY = 11;
+
+  /**
+   * Makes a withdrawal request a {@link WitnessRequest}. Release 0.4 refuses to return this token,
+   * whereas an unknown type would close its connection.
+   */
+  private static final long WITNESS_TOKEN = 0;
 
   private PeerCodec() {}
 
@@ -181,8 +190,13 @@ final class PeerCodec {
             .forEach((id, processId) -> frame.writeInt(id).writeLong(processId));
       }
       case StopNotice(long token) -> frame.writeByte(STOP_NOTICE).writeInt(0).writeLong(token);
-      case StopReply(boolean holdsToken, boolean stopping) ->
-          frame.writeByte(STOP_REPLY).writeInt(0).writeBoolean(holdsToken).writeBoolean(stopping);
+      case StopReply(boolean holdsToken, boolean stopping, boolean stalled) -> {
+        frame.writeByte(STOP_REPLY).writeInt(0);
+        frame.writeBoolean(holdsToken).writeBoolean(stopping).writeBoolean(stalled);
+      }
+      case WitnessRequest(long nonce) ->
+          frame.writeByte(WITHDRAWAL_REQUEST).writeInt(0).writeLong(WITNESS_TOKEN).writeLong(nonce);
+      case WitnessReply(long nonce) -> frame.writeByte(WITNESS_REPLY).writeInt(0).writeLong(nonce);
       case WithdrawalRequest(long token, long processId) ->
           frame.writeByte(WITHDRAWAL_REQUEST).writeInt(0).writeLong(token).writeLong(processId);
       case WithdrawalReply(boolean returned) ->
@@ -248,8 +262,17 @@ final class PeerCodec {
       case TIMEOUT_NOW ->
           new TimeoutNow(term, frame.readInt(), frame.readLong(), readProcessIds(frame));
       case STOP_NOTICE -> new StopNotice(frame.readLong());
-      case STOP_REPLY -> new StopReply(frame.readBoolean(), frame.readBoolean());
-      case WITHDRAWAL_REQUEST -> new WithdrawalRequest(frame.readLong(), frame.readLong());
+      // Release 0.4 omits the last field.
+      case STOP_REPLY ->
+          new StopReply(
+              frame.readBoolean(), frame.readBoolean(), frame.isReadable() && frame.readBoolean());
+      case WITHDRAWAL_REQUEST -> {
+        long token = frame.readLong();
+        yield token == WITNESS_TOKEN
+            ? new WitnessRequest(frame.readLong())
+            : new WithdrawalRequest(token, frame.readLong());
+      }
+      case WITNESS_REPLY -> new WitnessReply(frame.readLong());
       case WITHDRAWAL_REPLY -> new WithdrawalReply(frame.readBoolean());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

@@ -5,6 +5,7 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.DepositMessage.StopReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
+import dev.tidemark.replication.microraft.peer.DepositMessage.WitnessReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.AppendReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
@@ -190,6 +191,7 @@ public final class PeerNetwork {
     return message instanceof AppendReply
         || message instanceof VoteReply
         || message instanceof StopReply
+        || message instanceof WitnessReply
         || message instanceof WithdrawalReply;
   }
 

@@ -203,7 +203,7 @@ final class DiskMarker implements AutoCloseable {
     return deleteFile();
   }
 
-  /** Takes over the tokens of the previous process, whose marker must be unexpired. */
+  /** Takes over the tokens of the previous process. */
   synchronized void resumeTokens() throws IOException {
     ByteBuffer content = readOwnMarker();
     if (content != null) {

@@ -140,7 +140,7 @@ public final class DurableLog implements AutoCloseable {
             && marker.provesDisk(
                 stateFile.getIncarnation(), stateFile.getWriteCounter(), scan.writeCounter());
     trustedAtStart = diskStatus == DiskStatus.TRUSTED;
-    verifiedAtStart = trustedAtStart || (proven && (standalone || resumeUnexpiredMarker()));
+    verifiedAtStart = trustedAtStart || (proven && (standalone || resumeMarker()));
     marker.recordRenewal(renewalTime);
     if (trustedAtStart) {
       skipTerms();
@@ -188,17 +188,13 @@ public final class DurableLog implements AutoCloseable {
   }
 
   /**
-   * Returns whether the marker is unexpired, and then keeps its time of renewal. Only a running log
-   * renews it, so starts that keep failing do not.
+   * Returns whether the marker has a time of renewal, and then keeps it, so that the time since
+   * counts as a pause. Only a running log renews it, so starts that keep failing do not.
    */
-  private boolean resumeUnexpiredMarker() throws IOException {
+  private boolean resumeMarker() throws IOException {
     HostTime markerTime = marker.findRenewalTime();
-    if (markerTime == null
-        || environment.hostClock().get().isAfter(markerTime, settings.markerExpiry())) {
-      LOG.info(
-          "The disk marker of member {} has expired: it was not renewed for {} ms",
-          settings.memberId(),
-          settings.markerExpiry().toMillis());
+    if (markerTime == null) {
+      LOG.info("The disk marker of member {} has expired: it has no time", settings.memberId());
       return false;
     }
     renewalTime = markerTime;
@@ -359,6 +355,7 @@ public final class DurableLog implements AutoCloseable {
     }
   }
 
+  /** The marker that proves the disk may have expired; see {@link #getRenewalTime}. */
   public boolean isVerifiedAtStart() {
     return verifiedAtStart;
   }
@@ -410,6 +407,12 @@ public final class DurableLog implements AutoCloseable {
     return markedVerified;
   }
 
+  /** Drops the peers' tokens. The marker keeps counting writes, and so keeps proving this disk. */
+  public void markExpired() throws IOException {
+    markedVerified = false;
+    marker.retainTokens(Set.of());
+  }
+
   /** Withdraws the proof of this disk, for later starts too, until {@link #markVerified}. */
   public void markUnverified() throws IOException {
     markedVerified = false;
@@ -436,7 +439,7 @@ public final class DurableLog implements AutoCloseable {
    */
   public boolean holdToken(int memberId, long token, Set<Integer> voterIds) throws IOException {
     marker.retainTokens(voterIds);
-    return marker.holdToken(memberId, token);
+    return markedVerified && marker.holdToken(memberId, token);
   }
 
   /** Returns whether this server held {@code token}, which it does not afterwards. */
