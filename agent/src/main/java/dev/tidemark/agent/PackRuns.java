@@ -19,7 +19,8 @@ final class PackRuns {
 
   /**
    * Starts or continues the collection of what was unreachable at {@code snapshotTid}, and returns
-   * whether it has ended within {@code timeout}. The worker has verified the reference lists.
+   * whether it has ended within {@code timeout}. The worker has checked the database's state and
+   * verified the reference lists.
    */
   boolean awaitRun(long snapshotTid, Duration timeout) throws InterruptedException {
     CompletableFuture<GarbageReport> run = runsByTid.computeIfAbsent(snapshotTid, this::startRun);
@@ -33,9 +34,7 @@ final class PackRuns {
   }
 
   private CompletableFuture<GarbageReport> startRun(long snapshotTid) {
-    GarbageOptions options =
-        new GarbageOptions(
-            snapshotTid, /* dryRun= */ false, /* importedReferencesVerified= */ true);
+    GarbageOptions options = GarbageOptions.createForPack(snapshotTid);
     return CompletableFuture.supplyAsync(
         () -> client.collectGarbage(options, _ -> {}), Thread::startVirtualThread);
   }

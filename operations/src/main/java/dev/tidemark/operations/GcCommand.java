@@ -4,6 +4,7 @@ import dev.tidemark.base.Units;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -35,8 +36,14 @@ public final class GcCommand implements Callable<Integer> {
       names = "--keep",
       paramLabel = "DURATION",
       description =
-          "Keep what was in use within this time, such as 1h or 0s. Earlier commits may no longer be undoable. Default: the retained history.")
+          "Keep what was in use within this time, such as 1h or 0s. Earlier commits may no longer be undoable. It is refused if the retained history is shorter. Default: the retained history.")
   private @Nullable Duration keptDuration;
+
+  @Option(
+      names = "--ignore-zodb-state",
+      description =
+          "Collect a ZODB database although others may refer to it, or a copy into it may continue, as pack-gc true does.")
+  private boolean ignoresZodbState;
 
   private final long startNanos = System.nanoTime();
   private long lastPrintNanos = startNanos;
@@ -44,7 +51,9 @@ public final class GcCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (Cluster cluster = new Cluster(connection, "gc")) {
-      GarbageOptions options = new GarbageOptions(findSnapshotTid(cluster), dryRun, false);
+      GarbageOptions options =
+          new GarbageOptions(findSnapshotTid(cluster), dryRun, false)
+              .withZodbStateIgnored(ignoresZodbState);
       GarbageReport report = cluster.getClient().collectGarbage(options, this::printProgress);
       output.printResult(report, () -> formatResult(report));
     }
@@ -55,14 +64,19 @@ public final class GcCommand implements Callable<Integer> {
     if (keptDuration == null) {
       return 0;
     }
-    try {
-      // A fixed value for "now" lets a repeated command resume the run.
-      return keptDuration.isZero()
-          ? Long.MAX_VALUE
-          : cluster.getClient().getHistory().findTidAt(Instant.now().minus(keptDuration));
-    } catch (SnapshotTooOldException _) {
-      return 0;
+    if (keptDuration.isZero()) {
+      return Long.MAX_VALUE; // A fixed value for "now" lets a repeated command resume the run.
     }
+    Duration sinceEpoch = Duration.between(Instant.EPOCH, Instant.now()).minus(keptDuration);
+    Instant time = sinceEpoch.isNegative() ? Instant.EPOCH : Instant.EPOCH.plus(sinceEpoch);
+    long tid;
+    try {
+      tid = cluster.getClient().getHistory().findTidAt(time);
+    } catch (SnapshotTooOldException _) {
+      // No commit's time exceeds its TID. The primary refuses a TID before its history.
+      tid = Tids.fromInstant(time);
+    }
+    return Math.max(1, tid); // 0 would select the horizon.
   }
 
   private void printProgress(GarbageReport report) {

@@ -4,14 +4,24 @@ package dev.tidemark.protocol;
  * What a garbage collection does.
  *
  * @param snapshotTid the TID at which garbage must already have been unreachable. Commits up to it
- *     may no longer be undoable afterwards. A value below the horizon, such as 0, selects the
- *     horizon, and one above the last TID selects that
+ *     may no longer be undoable afterwards. 0 selects the start of the retained history, and a
+ *     value above the last TID selects that. A run at another TID before the retained history is
+ *     refused
  * @param dryRun whether the garbage is only counted
  * @param importedReferencesVerified whether the caller has checked the empty reference lists of
  *     imported ZODB records, which releases 0.2 and 0.3 could store wrongly. Otherwise a run that
  *     reaches one is refused
+ * @param acceptsLaterSnapshot whether a {@code snapshotTid} before the retained history selects its
+ *     start, as the time of ZODB's pack does
+ * @param ignoresZodbState whether a ZODB database is collected although other databases may refer
+ *     to it, or a copy into it may continue
  */
-public record GarbageOptions(long snapshotTid, boolean dryRun, boolean importedReferencesVerified) {
+public record GarbageOptions(
+    long snapshotTid,
+    boolean dryRun,
+    boolean importedReferencesVerified,
+    boolean acceptsLaterSnapshot,
+    boolean ignoresZodbState) {
   /** Collects what was already garbage at the horizon, so every retained commit stays undoable. */
   public static final GarbageOptions DEFAULT = new GarbageOptions(0, false, false);
 
@@ -29,11 +39,27 @@ public record GarbageOptions(long snapshotTid, boolean dryRun, boolean importedR
 
   public static final long END_RETIRED_SET_OID = FIRST_RETIRED_SET_OID + 1024;
 
+  public GarbageOptions(long snapshotTid, boolean dryRun, boolean importedReferencesVerified) {
+    this(snapshotTid, dryRun, importedReferencesVerified, false, false);
+  }
+
+  /** Returns the options of a caller that has done the checks of ZODB's pack. */
+  public static GarbageOptions createForPack(long snapshotTid) {
+    return new GarbageOptions(snapshotTid, false, true, true, true);
+  }
+
+  public GarbageOptions withZodbStateIgnored(boolean enabled) {
+    return new GarbageOptions(
+        snapshotTid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, enabled);
+  }
+
   public GarbageOptions withSnapshotTid(long tid) {
-    return new GarbageOptions(tid, dryRun, importedReferencesVerified);
+    return new GarbageOptions(
+        tid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, ignoresZodbState);
   }
 
   public GarbageOptions withDryRun(boolean enabled) {
-    return new GarbageOptions(snapshotTid, enabled, importedReferencesVerified);
+    return new GarbageOptions(
+        snapshotTid, enabled, importedReferencesVerified, acceptsLaterSnapshot, ignoresZodbState);
   }
 }

@@ -63,6 +63,7 @@ class CollectionStepsTest {
 
     assertThat(requestRun(2, NOW).snapshotTid()).isEqualTo(snapshotTid);
 
+    assertThat(requestRun(2, NOW).phase()).isEqualTo(Phase.RETIRING);
     assertThat(requestRun(2, NOW).phase()).isEqualTo(Phase.DONE);
     assertThat(server.store.getCurrentTid(GARBAGE)).isNegative();
   }

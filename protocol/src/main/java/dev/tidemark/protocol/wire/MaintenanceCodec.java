@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.GarbageStatus;
 import dev.tidemark.protocol.Message.ObjectDescriptions;
 import dev.tidemark.protocol.ObjectDescription;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.wire.TaggedFields.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,20 +17,45 @@ final class MaintenanceCodec {
   private static final int DESCRIPTION_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
   private static final ObjectKind[] KINDS = ObjectKind.values();
   private static final GarbageReport.Phase[] PHASES = GarbageReport.Phase.values();
+  private static final long ACCEPTS_LATER_SNAPSHOT = 1;
+  private static final long IGNORES_ZODB_STATE = 2;
 
   private MaintenanceCodec() {}
 
   static FieldWriter encodeRequest(CollectGarbage request, FieldWriter out) {
     GarbageOptions options = request.options();
-    return out.putLong(request.runId())
+    out.putLong(request.runId())
         .putLong(options.snapshotTid())
         .putBoolean(options.dryRun())
         .putBoolean(options.importedReferencesVerified());
+    TaggedFields.putLong(
+        out,
+        Tag.GARBAGE_FLAGS,
+        (options.acceptsLaterSnapshot() ? ACCEPTS_LATER_SNAPSHOT : 0)
+            | (options.ignoresZodbState() ? IGNORES_ZODB_STATE : 0),
+        getDefaultFlags(options.importedReferencesVerified()));
+    return out;
   }
 
   static CollectGarbage decodeRequest(FieldReader in) {
+    long runId = in.getLong();
+    long snapshotTid = in.getLong();
+    boolean dryRun = in.getBoolean();
+    boolean verified = in.getBoolean();
+    long flags = TaggedFields.read(in).getLong(Tag.GARBAGE_FLAGS, getDefaultFlags(verified));
     return new CollectGarbage(
-        in.getLong(), new GarbageOptions(in.getLong(), in.getBoolean(), in.getBoolean()));
+        runId,
+        new GarbageOptions(
+            snapshotTid,
+            dryRun,
+            verified,
+            (flags & ACCEPTS_LATER_SNAPSHOT) != 0,
+            (flags & IGNORES_ZODB_STATE) != 0));
+  }
+
+  /** The agent of release 0.4 sends no flags, and its packs have verified the references. */
+  private static long getDefaultFlags(boolean importedReferencesVerified) {
+    return importedReferencesVerified ? ACCEPTS_LATER_SNAPSHOT | IGNORES_ZODB_STATE : 0;
   }
 
   static FieldWriter encodeStatus(GarbageStatus status, FieldWriter out) {

@@ -25,7 +25,8 @@ final class TaggedFields {
     MAX_FORMAT_LEVEL,
     WRITER,
     OVERDUE,
-    SERVER_ADDRESSES
+    SERVER_ADDRESSES,
+    GARBAGE_FLAGS
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -27,13 +27,23 @@ final class OwnCommits implements Committer {
   }
 
   @Override
-  public void commitWrites(String label, List<Write> writes, Consumer<PrimaryReply> reply) {
-    commitWrites(label, "", writes, reply);
+  public void commitWrites(
+      String label, byte[] metadata, List<Write> writes, Consumer<PrimaryReply> reply) {
+    commitWrites(label, metadata, "", writes, reply);
   }
 
   /** The commit's record names {@code operatorName} as its client. No grant limits it. */
   void commitWrites(
       String label, String operatorName, List<Write> writes, Consumer<PrimaryReply> reply) {
+    commitWrites(label, new byte[0], operatorName, writes, reply);
+  }
+
+  private void commitWrites(
+      String label,
+      byte[] metadata,
+      String operatorName,
+      List<Write> writes,
+      Consumer<PrimaryReply> reply) {
     long lastTid = context.state().get().getLastTid();
     CommitId commitId = new CommitId(lastTid, clientId, ++sequence);
     long[] none = AddedReferences.NONE;
@@ -49,7 +59,7 @@ final class OwnCommits implements Committer {
             none,
             operatorName,
             label,
-            new byte[0],
+            metadata,
             0,
             true,
             true,

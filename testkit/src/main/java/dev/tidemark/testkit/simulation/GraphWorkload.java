@@ -247,6 +247,9 @@ final class GraphWorkload extends Workload {
                   // A copy omits the history, so its server cannot collect at an earlier snapshot.
                   || String.valueOf(refused.getMessage())
                       .contains("A store copy has left the primary")
+                  || (simulator.scenario.retentionShort()
+                      && String.valueOf(refused.getMessage())
+                          .contains("The retained history starts"))
                   || (refused.getCode() == ErrorCode.DISK_FULL
                       && simulator.scenario.mayFillMajority());
           default -> false;

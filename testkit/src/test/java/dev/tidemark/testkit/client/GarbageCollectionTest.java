@@ -17,6 +17,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ZodbState;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.tree.TreeEntry;
 import java.io.ByteArrayInputStream;
@@ -212,6 +213,8 @@ final class GarbageCollectionTest {
     long wrongOid = client.run(writer -> writer.create(imported, References.of()));
     long garbageOid = client.run(writer -> writer.create(DATA));
     storeReferences(0, wrongOid);
+    byte[] state = new ZodbState(false, false).encode();
+    client.run(writer -> writer.store(Limits.CLIENT_STATE_OID, state, References.of()));
     long snapshotTid = client.getLastTid();
     assertThatThrownBy(() -> collect(NOW)).hasMessageContaining("imported ZODB record");
 
@@ -226,7 +229,8 @@ final class GarbageCollectionTest {
         });
     collect(new GarbageOptions(snapshotTid, false, true));
 
-    assertThat(listObjects()).containsExactly(0, hiddenOid, unknownOid, wrongOid);
+    assertThat(listObjects())
+        .containsExactly(0, hiddenOid, unknownOid, wrongOid, Limits.CLIENT_STATE_OID);
   }
 
   @Test

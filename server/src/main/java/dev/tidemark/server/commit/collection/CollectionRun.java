@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +30,26 @@ import org.slf4j.LoggerFactory;
  * {@link GarbageSearch} to one background step at a time.
  *
  * <pre>
- * mark -&gt; guard the candidates -&gt; await the open votes -&gt; mark what was used -&gt; retire -&gt; sweep
+ * mark -&gt; await a request -&gt; guard the candidates -&gt; await the open votes
+ *      -&gt; mark what was used -&gt; retire -&gt; sweep
  * </pre>
  *
  * <p>Every vote either ends before the last marking reads the commits, or is validated under the
  * guard. So the retirement never has to be repeated, and it delays only votes that use a candidate.
+ *
+ * <p>A sweep whose retired set is damaged has left unknown objects with deleted targets. It then
+ * repeats the run, whose garbage includes them, and delays the votes that use an unmarked object.
  */
 final class CollectionRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectionRun.class);
   private static final long VOTE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long RECOVERY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final byte[] NO_METADATA = {};
 
   private final CollectionContext context;
   private final StoreReader store;
-  private final BitmapMemory memory = new BitmapMemory();
+  private BitmapMemory memory = new BitmapMemory();
   private long runId;
   private GarbageReport report;
   private @Nullable Refused refusal;
@@ -50,8 +57,13 @@ final class CollectionRun {
   /** Whether the marking stops after its current step. Later phases always complete. */
   private boolean paused;
 
-  /** The next step of a marking that has stopped. */
+  /** The step that the next request starts. */
   private @Nullable Runnable pausedStep;
+
+  /**
+   * Starts the marking that replaces a damaged retired set. Null while no damaged one is stored.
+   */
+  private @Nullable Runnable recovery;
 
   CollectionRun(CollectionContext context, long runId, long snapshotTid) {
     this.context = context;
@@ -62,28 +74,57 @@ final class CollectionRun {
 
   void startMarking(GarbageOptions options) {
     GarbageSearch search = new GarbageSearch(context, memory, options, report.snapshotTid());
-    completePass(search, options.dryRun() ? this::finish : () -> guardCandidates(search));
+    completePass(search, options.dryRun() ? this::finish : () -> awaitRequest(search));
   }
 
-  /** Continues the sweep of an earlier primary. No vote passes until its set is read. */
-  void resumeSweep() {
+  /**
+   * Continues the sweep of an earlier primary. No vote passes until its set is read.
+   *
+   * @param oldestTid gives the oldest snapshot at which a marking can start
+   */
+  void resumeSweep(LongSupplier oldestTid) {
     report = report.withPhase(Phase.SWEEPING);
     context.guard().guardCandidates(_ -> true);
     long lastTid = context.getState().getLastTid();
+    long retiredTid = store.getCurrentTid(GarbageOptions.FIRST_RETIRED_SET_OID);
     context.runInBackground(
         () -> {
           try {
             RetiredSet set = RetiredSet.readFrom(store, lastTid, memory);
-            return () -> startSweep(set, store.getCurrentTid(GarbageOptions.FIRST_RETIRED_SET_OID));
+            return () -> startSweep(set, retiredTid);
           } catch (DamagedRecordException damage) {
             LOGGER.error(
-                "The retired set is dropped; run 'tidemark gc' again: {}", damage.getMessage());
+                "The retired set is damaged, so the marking is repeated: {}", damage.getMessage());
+            long snapshotTid =
+                RetiredSet.findSnapshotTid(context.validation().changeLog(), retiredTid);
             return () -> {
-              context.guard().guardCandidates(_ -> false);
-              deleteRetiredSet();
+              recovery =
+                  () -> repeatMarking(Math.max(snapshotTid, oldestTid.getAsLong()), retiredTid);
+              recovery.run();
             };
           }
         });
+  }
+
+  private void repeatMarking(long snapshotTid, long retiredTid) {
+    try (BitmapMemory _ = memory) {
+      memory = new BitmapMemory();
+      report = new GarbageReport(Phase.MARKING, snapshotTid, 0, 0, 0, 0, 0);
+      // The run that retired the set has passed the checks that these options omit.
+      GarbageSearch search =
+          new GarbageSearch(
+              context, memory, GarbageOptions.createForPack(snapshotTid), snapshotTid);
+      context
+          .guard()
+          .guardCandidates(oid -> !search.isMarked(oid) && mayBeRetired(oid, retiredTid));
+      completePass(search, () -> guardCandidates(search));
+    }
+  }
+
+  /** No commit but the sweep has written a retired object since {@code retiredTid}. */
+  private boolean mayBeRetired(long oid, long retiredTid) {
+    long tid = store.getCurrentTid(oid);
+    return tid > 0 ? tid < retiredTid : -tid > retiredTid;
   }
 
   long getRunId() {
@@ -104,13 +145,18 @@ final class CollectionRun {
 
   /** Returns whether it has stopped between two steps, and can be dropped. */
   boolean isPaused() {
-    return pausedStep != null;
+    return paused && pausedStep != null;
   }
 
-  void setPaused(boolean isPaused) {
-    paused = isPaused;
+  void pauseMarking() {
+    paused = recovery == null;
+  }
+
+  /** Call it for each request that awaits the run. */
+  void resumeMarking() {
+    paused = false;
     Runnable step = pausedStep;
-    if (!paused && step != null) {
+    if (step != null) {
       pausedStep = null;
       step.run();
     }
@@ -157,11 +203,16 @@ final class CollectionRun {
         });
   }
 
-  private void guardCandidates(GarbageSearch search) {
+  /** A caller that has stopped during the marking sends no further request. */
+  private void awaitRequest(GarbageSearch search) {
     if (report.garbageCount() == 0) {
       finish();
-      return;
+    } else {
+      pausedStep = () -> guardCandidates(search);
     }
+  }
+
+  private void guardCandidates(GarbageSearch search) {
     report = report.withPhase(Phase.RETIRING);
     context.guard().guardCandidates(search.getGarbageOids()::containsOid);
     awaitVotes(context.voteBarrier().get(), search);
@@ -177,7 +228,7 @@ final class CollectionRun {
   }
 
   private void prepareRetirement(OidBitmap garbageOids) {
-    if (garbageOids.isEmpty()) {
+    if (garbageOids.isEmpty() && recovery == null) {
       finish();
       return;
     }
@@ -186,6 +237,8 @@ final class CollectionRun {
     runStep(
         () -> {
           List<Write> writes = set.encodeWrites(context.heapBytes());
+          // A damaged set may have more objects than its replacement.
+          writes.addAll(createDeletes(RetiredSet.streamStoredOids(store).skip(writes.size())));
           return () -> retireGarbage(set, writes);
         });
   }
@@ -193,6 +246,7 @@ final class CollectionRun {
   private void retireGarbage(RetiredSet set, List<Write> writes) {
     commitWrites(
         GarbageOptions.LABEL,
+        set.encodeMetadata(),
         writes,
         reply -> {
           if (reply instanceof Saved saved) {
@@ -207,6 +261,8 @@ final class CollectionRun {
   }
 
   private void startSweep(RetiredSet set, long retiredTid) {
+    recovery = null;
+    refusal = null;
     runId = set.runId();
     report = set.report().withPhase(Phase.SWEEPING);
     context.guard().guardRetired(set.oids()::containsOid, retiredTid);
@@ -255,6 +311,7 @@ final class CollectionRun {
   private void commitUntilSaved(String label, List<Write> writes, Runnable onSaved) {
     commitWrites(
         label,
+        NO_METADATA,
         writes,
         reply -> {
           if (reply instanceof Saved) {
@@ -266,16 +323,27 @@ final class CollectionRun {
   }
 
   /** Within its term, a commit that is not reported as saved never will be. */
-  private void commitWrites(String label, List<Write> writes, Consumer<PrimaryReply> reply) {
+  private void commitWrites(
+      String label, byte[] metadata, List<Write> writes, Consumer<PrimaryReply> reply) {
     context.guard().exemptWrites(writes);
     context
         .committer()
-        .commitWrites(label, writes, outcome -> context.runAfter(0, () -> reply.accept(outcome)));
+        .commitWrites(
+            label, metadata, writes, outcome -> context.runAfter(0, () -> reply.accept(outcome)));
   }
 
   private void fail(ErrorCode code, String reason) {
-    refusal = new Refused(code, "Nothing was collected. " + reason);
-    finish();
+    if (recovery == null) {
+      refusal = new Refused(code, "Nothing was collected. " + reason);
+      finish();
+      return;
+    }
+    refusal =
+        new Refused(code, "The marking that replaces a damaged retired set failed. " + reason);
+    LOGGER.error(
+        "{}. Commits that use an unmarked object wait for its repetition", refusal.reason());
+    report = report.withPhase(Phase.SWEEPING); // It holds no history until then.
+    context.runAfter(RECOVERY_DELAY_NANOS, recovery);
   }
 
   /** Ends the run. No background step may be running, as is the case while it is paused. */

@@ -8,5 +8,6 @@ import java.util.function.Consumer;
 /** Makes the primary's own commits, with batch priority. Called on the commit scheduler. */
 public interface Committer {
   /** Votes and finishes {@code writes}, whose OIDs ascend. {@code reply} must not vote itself. */
-  void commitWrites(String label, List<Write> writes, Consumer<PrimaryReply> reply);
+  void commitWrites(
+      String label, byte[] metadata, List<Write> writes, Consumer<PrimaryReply> reply);
 }

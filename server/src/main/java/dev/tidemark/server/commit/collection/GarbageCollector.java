@@ -11,9 +11,10 @@ import dev.tidemark.protocol.Message.CollectGarbage;
 import dev.tidemark.protocol.Message.GarbageStatus;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
-import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.protocol.Tids;
 import dev.tidemark.storage.StoreReader;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * commit scheduler owns it.
  *
  * <p>A client repeats its request until the run has ended. Without those repetitions the marking
- * pauses, so an interrupted command removes nothing more, and a request with the same options
- * resumes it. A sweep always completes, also under a later primary.
+ * pauses, and only a request after its end starts the retirement. So an interrupted command removes
+ * nothing, and a request with the same options resumes it. A sweep always completes, also under a
+ * later primary.
  */
 public final class GarbageCollector {
   private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -56,7 +58,7 @@ public final class GarbageCollector {
   public void start() {
     if (hasReservedOids() && store.getCurrentTid(FIRST_RETIRED_SET_OID) > 0) {
       run = new CollectionRun(context, 0, 0);
-      run.resumeSweep();
+      run.resumeSweep(this::findOldestRecoveryTid);
     }
   }
 
@@ -67,7 +69,9 @@ public final class GarbageCollector {
     if (active != null && active.isPaused() && idleNanos > DROP_TIMEOUT_NANOS) {
       dropRun(active);
     } else if (active != null && active.getReport().phase() != Phase.SWEEPING) {
-      active.setPaused(idleNanos > PAUSE_TIMEOUT_NANOS);
+      if (idleNanos > PAUSE_TIMEOUT_NANOS) {
+        active.pauseMarking();
+      }
       horizonTid = Math.min(horizonTid, active.getReport().snapshotTid());
     }
     proposedHorizonTid = Math.max(proposedHorizonTid, horizonTid);
@@ -92,7 +96,8 @@ public final class GarbageCollector {
     } else if (own == null && active != null && request.options().equals(runOptions)) {
       own = active;
     } else if (own == null && active != null && !active.isPaused()) {
-      return new GarbageStatus(active.getReport().withPhase(Phase.WAITING), 0);
+      return Objects.requireNonNullElse(
+          active.getRefusal(), new GarbageStatus(active.getReport().withPhase(Phase.WAITING), 0));
     } else if (own == null) {
       Refused refusal = findStartRefusal(request);
       if (refusal != null) {
@@ -109,7 +114,7 @@ public final class GarbageCollector {
     }
     if (!own.hasEnded()) {
       lastRequestNanos = getNanos();
-      own.setPaused(false);
+      own.resumeMarking();
     }
     Refused refusal = own.getRefusal();
     GarbageReport report = own.getReport();
@@ -118,14 +123,29 @@ public final class GarbageCollector {
         : new GarbageStatus(report, own.hasEnded() ? context.getState().getLastTid() : 0);
   }
 
-  private long selectSnapshotTid(CollectGarbage request) {
-    ReplicatedState state = context.getState();
+  private long getOldestTid() {
     // No snapshot before the end of an import is readable.
-    long oldestTid =
-        Math.max(
-            Math.max(state.getHorizonTid(), proposedHorizonTid),
-            -store.getCurrentTid(ImportMarker.OID));
-    return Math.min(Math.max(request.options().snapshotTid(), oldestTid), state.getLastTid());
+    return Math.max(
+        Math.max(context.getState().getHorizonTid(), proposedHorizonTid),
+        -store.getCurrentTid(ImportMarker.OID));
+  }
+
+  /** Commits wait for the replacement of a damaged retired set, so it takes any history it has. */
+  private long findOldestRecoveryTid() {
+    long floorTid =
+        Math.max(store.getHistoryFloorTid(), context.validation().changeLog().getExactFloorTid());
+    return Math.min(Math.max(getOldestTid(), floorTid), context.getState().getLastTid());
+  }
+
+  private long selectSnapshotTid(CollectGarbage request) {
+    return Math.min(
+        Math.max(request.options().snapshotTid(), getOldestTid()), context.getState().getLastTid());
+  }
+
+  private boolean requiresExpiredSnapshot(GarbageOptions options) {
+    return options.snapshotTid() != 0
+        && options.snapshotTid() < getOldestTid()
+        && !options.acceptsLaterSnapshot();
   }
 
   private CollectionRun startRun(CollectGarbage request) {
@@ -145,6 +165,10 @@ public final class GarbageCollector {
       reason = "An import into this database is unfinished";
     } else if (store.getCurrentTid(0) <= 0) {
       reason = "The root, object 0, does not exist, so every object would be garbage";
+    } else if (requiresExpiredSnapshot(request.options())) {
+      reason =
+          "The retained history starts at TID %s (%s), so what was in use earlier is unknown. Choose a snapshot from that TID on, or a --keep that starts after that time"
+              .formatted(getOldestTid(), Tids.toInstant(getOldestTid()));
     } else if (selectSnapshotTid(request) < store.getHistoryFloorTid()) {
       reason =
           ("A store copy has left the primary without the history before TID %s. Transfer the"

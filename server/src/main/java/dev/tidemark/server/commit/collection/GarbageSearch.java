@@ -13,6 +13,7 @@ import dev.tidemark.storage.StoreReader;
  */
 final class GarbageSearch {
   private enum Stage {
+    STARTING,
     FINDING_ROOTS,
     MARKING,
     /** Reads the commits that were made during the marking. */
@@ -26,7 +27,8 @@ final class GarbageSearch {
   private final BitmapMemory memory;
   private final Marker marker;
   private final long snapshotTid;
-  private Stage stage = Stage.FINDING_ROOTS;
+  private final boolean ignoresZodbState;
+  private Stage stage = Stage.STARTING;
   private long markedTid;
 
   /** An object that was written after this TID is no candidate. */
@@ -43,6 +45,7 @@ final class GarbageSearch {
     this.context = context;
     this.store = context.getStore();
     this.memory = memory;
+    ignoresZodbState = options.ignoresZodbState();
     this.snapshotTid = snapshotTid;
     garbageOids = new OidBitmap(memory);
     markedTid = context.getState().getLastTid();
@@ -53,6 +56,10 @@ final class GarbageSearch {
   /** Does one step, and returns whether the pass is complete. */
   boolean advancePass() {
     switch (stage) {
+      case STARTING -> {
+        checkZodbState();
+        stage = Stage.FINDING_ROOTS;
+      }
       case FINDING_ROOTS -> {
         nextIndexOid = store.visitIndexPage(nextIndexOid, this::markIfRoot);
         if (nextIndexOid == StoreReader.END_OF_INDEX) {
@@ -66,6 +73,7 @@ final class GarbageSearch {
       }
       case CATCHING_UP -> {
         if (marker.advanceTo(markedTid)) {
+          checkZodbState();
           candidateTid = Math.min(candidateTid, markedTid);
           nextIndexOid = 0;
           garbageOids = new OidBitmap(memory);
@@ -96,9 +104,20 @@ final class GarbageSearch {
     return garbageOids;
   }
 
+  /** Returns whether {@code oid} is already known to be no garbage. Any thread may call it. */
+  boolean isMarked(long oid) {
+    return marker.isMarked(oid);
+  }
+
   GarbageReport createReport(Phase phase) {
     return new GarbageReport(
         phase, snapshotTid, objectCount, marker.getTracedCount(), garbageCount, garbageBytes, 0);
+  }
+
+  private void checkZodbState() {
+    if (!ignoresZodbState) {
+      ZodbChecks.checkState(store, markedTid);
+    }
   }
 
   private void markIfRoot(long oid, long tid, ObjectKind kind, long sizeBytes) {

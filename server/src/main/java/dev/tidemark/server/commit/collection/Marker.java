@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.collection;
 
+import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.BlobManifest;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -10,7 +11,6 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.UploadManifest;
 import dev.tidemark.protocol.Version;
-import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MalformedTreeException;
@@ -84,6 +84,7 @@ final class Marker {
     readTid = snapshotTid;
   }
 
+  /** Any thread may call it. */
   boolean isMarked(long oid) {
     return markedOids.containsOid(oid) || isReserved(oid);
   }
@@ -179,9 +180,11 @@ final class Marker {
   }
 
   private void markRoots(ChangeLog.Commit commit) {
-    String label = commit.record().getLabel();
+    // A ZODB transaction with such a description has metadata, which Tidemark's own commits lack.
+    String label = commit.record().getMetadata().length == 0 ? commit.record().getLabel() : "";
     if (commit.tid() <= startTid && label.equals(GarbageOptions.REFERENCES_LABEL)) {
       correctionTids.add(commit.tid());
+      InvalidationRecords.decode(commit.invalidation(), this::markCorrectedTargets);
       return;
     }
     // Nobody undoes these, and following their deletes would read all of the last run's garbage.
@@ -202,6 +205,16 @@ final class Marker {
     }
     for (long oid : commit.record().getAddedReferences()) {
       markObject(oid);
+    }
+  }
+
+  /**
+   * An object that an earlier commit wrote is marked by now. The corrected version is then neither
+   * the one at the snapshot nor, perhaps, the current one, and no commit has added its references.
+   */
+  private void markCorrectedTargets(long tid, long oid) {
+    if (markedOids.containsOid(oid)) {
+      AddedReferences.streamReferences(store.load(oid, tid).envelope()).forEach(this::markObject);
     }
   }
 
@@ -249,7 +262,7 @@ final class Marker {
           "does not state its references",
           "Store it again with References.of, or for ZODB use pack");
     }
-    if (!importedReferencesVerified && ZodbRecords.hasHeader(data)) {
+    if (!importedReferencesVerified && ZodbChecks.isImportedRecord(store, data)) {
       throw createRefusal(
           version,
           "is an imported ZODB record, whose empty reference list may be wrong",

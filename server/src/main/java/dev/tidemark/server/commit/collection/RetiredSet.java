@@ -5,11 +5,13 @@ import static dev.tidemark.protocol.GarbageOptions.FIRST_RETIRED_SET_OID;
 
 import dev.tidemark.base.Units;
 import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.GarbageReport;
 import dev.tidemark.protocol.GarbageReport.Phase;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.StoreReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,6 +74,23 @@ public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
                   Units.formatBytes(encodedBytes * HEAP_BYTES_PER_ENCODED_BYTE)));
     }
     return writes;
+  }
+
+  /**
+   * Returns the metadata of the commit that stores it: the snapshot, in case the set is damaged.
+   */
+  byte[] encodeMetadata() {
+    return ByteBuffer.allocate(Long.BYTES).putLong(report.snapshotTid()).array();
+  }
+
+  /**
+   * Returns the snapshot of the set that {@code retiredTid} stored, or that TID if it is unknown.
+   */
+  static long findSnapshotTid(ChangeLog changeLog, long retiredTid) {
+    CommitRecord record = changeLog.findRecord(retiredTid);
+    return record == null || record.getMetadata().length != Long.BYTES
+        ? retiredTid
+        : ByteBuffer.wrap(record.getMetadata()).getLong();
   }
 
   /** Reads the set that exists at {@code tid}, which is the last one. */

@@ -91,6 +91,7 @@ public final class UploadReclaimer {
         .committer()
         .commitWrites(
             BlobManifest.LABEL,
+            new byte[0],
             writes,
             reply -> {
               if (reply instanceof Saved) {

@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Message.Conflict;
 import dev.tidemark.protocol.Message.PrimaryReply;
@@ -68,6 +69,12 @@ public final class GarbageGuard {
       }
       if (guarded.test(write.oid())) {
         return createRejection(footprint.vote(), write.oid(), ErrorCode.OBJECT_DELETED, "writes");
+      }
+    }
+    // An undo checks this object if it restores a version whose references are unknown.
+    for (long oid : footprint.vote().checkedOids()) {
+      if (oid == GarbageOptions.FIRST_RETIRED_SET_OID && retiredTid == 0) {
+        return UNDECIDED;
       }
     }
     for (long oid : footprint.vote().addedReferences()) {
