@@ -157,6 +157,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public StoreSpace measureSpace(long horizonTid) {
+    return store.measureSpace(horizonTid);
+  }
+
+  @Override
+  public long getSegmentBytes() {
+    return store.getSegmentBytes();
+  }
+
+  @Override
   public long getHistoryBytes() {
     return store.getHistoryBytes();
   }

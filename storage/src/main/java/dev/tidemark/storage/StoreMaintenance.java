@@ -53,6 +53,19 @@ public interface StoreMaintenance {
   /** Returns the disk space in use. */
   long getSizeBytes();
 
-  /** Estimates the part of {@link #getSizeBytes} held by superseded versions above the horizon. */
+  /**
+   * Estimates the part of {@link #getSizeBytes} held by superseded versions above the horizon. Does
+   * not block.
+   */
   long getHistoryBytes();
+
+  /** Measures what a horizon at {@code horizonTid} releases. Does not block. */
+  default StoreSpace measureSpace(long horizonTid) {
+    return StoreSpace.NONE;
+  }
+
+  /** Returns the size of a new segment, which bounds what one compaction writes. */
+  default long getSegmentBytes() {
+    return 0;
+  }
 }

@@ -76,7 +76,13 @@ final class ChainMerger {
 
   /** Returns false if the disk has no space for the merged records. */
   private boolean tryMergeBatch(LongList oids) throws IOException {
-    if (!store.hasSpaceFor(SPACE_CHECK_CHAINS * (long) NodeLimits.MAX_NODE_BYTES)) {
+    long batchBytes = SPACE_CHECK_CHAINS * (long) NodeLimits.MAX_NODE_BYTES;
+    // Without history, the merged chains are freed at once. A compaction must still fit afterwards.
+    boolean reclaimsSpace =
+        store.horizonTid >= store.lastTid
+            && batchBytes + store.segments.getTargetSegmentBytes()
+                <= store.getMaxReclaimCopyBytes();
+    if (!reclaimsSpace && !store.hasSpaceFor(batchBytes)) {
       return false;
     }
     mergeChains(oids);
@@ -92,6 +98,7 @@ final class ChainMerger {
   boolean mergeOldestChains() throws IOException {
     List<Segment> dueSegments = selectSegments();
     if (dueSegments.isEmpty()) {
+      store.isMergeBlocked = false;
       return false;
     }
     IntSet dueIds = new IntOpenHashSet();
@@ -102,8 +109,10 @@ final class ChainMerger {
         start += SPACE_CHECK_CHAINS) {
       mergeRequestedChains();
       if (!tryMergeBatch(oids.subList(start, Math.min(oids.size(), start + SPACE_CHECK_CHAINS)))) {
+        store.isMergeBlocked = true;
         return false;
       }
+      store.isMergeBlocked = false;
     }
     for (Segment segment : dueSegments) {
       if (store.hasLiveBytes(segment) && !stopping.getAsBoolean()) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a store's state durable, and deletes the files that the durable state no longer needs. */
@@ -38,15 +39,7 @@ final class Checkpointer {
     store.checkpointLock.lock();
     try {
       writeCheckpoint(true);
-      Set<String> names =
-          Set.copyOf(StoreFiles.listNames(store.disk, store.directory, Segment.SUFFIX));
-      for (Segment.State segment : manifest.segments()) {
-        // A restart lists unreferenced segments whose files were already deleted.
-        if (segment.liveBytes() > 0 || names.contains(Segment.formatName(segment.id()))) {
-          StoreFiles.linkFile(
-              store.disk, store.directory.resolve(Segment.formatName(segment.id())), directory);
-        }
-      }
+      Manifest exported = linkSegments(directory);
       for (long fileId : manifest.indexFileSizes().keySet()) {
         // The receiver's verification fails if both are missing.
         for (Path file : store.indexFiles.listCopies(fileId)) {
@@ -55,9 +48,44 @@ final class Checkpointer {
           }
         }
       }
-      manifest.writeTo(store.disk, directory);
+      exported.writeTo(store.disk, directory);
     } finally {
       store.checkpointLock.unlock();
+    }
+  }
+
+  /** Returns the manifest without the segments that were deleted since it was written. */
+  private Manifest linkSegments(Path directory) throws IOException {
+    store.deletionLock.lock();
+    try {
+      Set<Integer> ids =
+          store.segments.getSegments().stream()
+              .map(segment -> segment.id)
+              .collect(Collectors.toSet());
+      List<Segment.State> segments =
+          manifest.segments().stream().filter(segment -> ids.contains(segment.id())).toList();
+      Set<String> names =
+          Set.copyOf(StoreFiles.listNames(store.disk, store.directory, Segment.SUFFIX));
+      for (Segment.State segment : segments) {
+        // A restart lists unreferenced segments whose files were already deleted.
+        if (segment.liveBytes() > 0 || names.contains(Segment.formatName(segment.id()))) {
+          StoreFiles.linkFile(
+              store.disk, store.directory.resolve(Segment.formatName(segment.id())), directory);
+        }
+      }
+      store.exportLinks.addExport(
+          directory, segments.stream().map(Segment.State::id).collect(Collectors.toSet()));
+      return new Manifest(
+          manifest.lastTid(),
+          manifest.historyBytes(),
+          manifest.lastSegmentId(),
+          segments,
+          manifest.indexFileSizes(),
+          manifest.pages(),
+          manifest.historyFloorTid(),
+          store.segments.getPackedIds());
+    } finally {
+      store.deletionLock.unlock();
     }
   }
 
@@ -96,7 +124,8 @@ final class Checkpointer {
       } else if (store.lastTid == manifest.lastTid()
           && store.index.getUnsavedUpdateCount() == 0
           && store.historyFloorTid == manifest.historyFloorTid()
-          && manifest.packedIds().keySet().containsAll(store.segments.getPackedIds().keySet())) {
+          && manifest.packedIds().keySet().containsAll(store.segments.getPackedIds().keySet())
+          && !hasUnsavedObsoleteSegment()) {
         return null;
       }
       Map<Segment, Segment.State> segments = new LinkedHashMap<>();
@@ -131,36 +160,66 @@ final class Checkpointer {
             new TreeMap<>(store.indexFiles.getSizesByFileId().tailMap(firstFileId)),
             pages,
             store.historyFloorTid,
-            store.segments.getPackedIds());
+            getPackedIds());
     StoreFiles.checkNoFileIsLost(store.directory);
     manifest.writeTo(store.disk, store.directory);
     store.indexFiles.deleteFilesBefore(firstFileId);
     snapshot.unreferencedSegments().forEach(segment -> segment.unreferenced = true);
   }
 
+  /** A segment that a snapshot lacks is completely removed by the time that this returns. */
+  private Map<Integer, Integer> getPackedIds() {
+    store.deletionLock.lock();
+    try {
+      return store.segments.getPackedIds();
+    } finally {
+      store.deletionLock.unlock();
+    }
+  }
+
   /** Durably replaces {@code segment} with the synced {@code packed}, unless it is deleted. */
   boolean replaceSegment(Segment segment, Segment packed) throws IOException {
     store.checkpointLock.lock();
     try {
-      if (!store.segments.replaceSegment(segment, packed)) {
-        return false;
+      store.deletionLock.lock();
+      try {
+        if (!store.segments.replaceSegment(segment, packed)) {
+          return false;
+        }
+      } finally {
+        store.deletionLock.unlock();
       }
       writeCheckpoint(false);
-      store.segments.deleteSegment(segment);
+      deleteSegment(segment);
       return true;
     } finally {
       store.checkpointLock.unlock();
     }
   }
 
+  private void deleteSegment(Segment segment) throws IOException {
+    store.exportLinks.recordDeletion(segment);
+    store.segments.deleteSegment(segment);
+  }
+
+  /** Returns whether only the lack of a checkpoint keeps a segment from being deleted. */
+  boolean hasUnsavedObsoleteSegment() {
+    return store.segments.getSegments().stream()
+        .anyMatch(
+            segment ->
+                segment.sealed
+                    && segment.liveBytes == 0
+                    && !segment.unreferenced
+                    && segment.supersededTid <= store.horizonTid);
+  }
+
   /**
    * Deletes one segment that neither the durable index nor a version above the horizon points to.
-   * Returns false if there is none, or if a checkpoint is running.
+   * Returns false if there is none. It writes nothing and waits for no writer, so it also works on
+   * a full disk.
    */
   boolean deleteObsoleteSegment() throws IOException {
-    if (!store.checkpointLock.tryLock()) {
-      return false;
-    }
+    store.deletionLock.lock();
     try {
       // A chain counts in the segment of its first patch, and continues in any later one.
       List<Segment> patchSegments = store.segments.listPatchSegments();
@@ -169,13 +228,13 @@ final class Checkpointer {
         if (segment.unreferenced
             && segment.supersededTid <= store.horizonTid
             && (!segment.holdsPatches || segment.id == oldestPatchSegmentId)) {
-          store.segments.deleteSegment(segment);
+          deleteSegment(segment);
           return true;
         }
       }
       return false;
     } finally {
-      store.checkpointLock.unlock();
+      store.deletionLock.unlock();
     }
   }
 }

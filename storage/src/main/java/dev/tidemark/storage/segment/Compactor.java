@@ -57,7 +57,7 @@ final class Compactor {
   /** Compacts one segment if there is too much garbage, and returns whether there was. */
   boolean compactSegment() throws IOException {
     Segment segment = selectSegment();
-    if (segment == null || !store.hasSpaceFor(segment.liveBytes)) {
+    if (segment == null) {
       return false;
     }
     try {
@@ -75,8 +75,7 @@ final class Compactor {
   private @Nullable Segment selectSegment() throws IOException {
     long liveBytes = 0;
     long garbageBytes = 0;
-    Segment best = null;
-    double bestScore = 0;
+    List<Segment> candidates = new ArrayList<>();
     for (Segment segment : store.segments.getSegments()) {
       if (segment.holdsPatches) {
         continue;
@@ -86,27 +85,47 @@ final class Compactor {
       liveBytes += segmentLiveBytes;
       if (segment.sealed && !segment.damaged && segmentLiveBytes > 0 && segmentGarbageBytes > 0) {
         garbageBytes += segmentGarbageBytes;
-        // Garbage in an old segment grows slowly, so waiting for more gains less.
-        double ageWeight = Math.sqrt(1.0 + store.lastTid - segment.createdTid);
-        double score = ageWeight * segmentGarbageBytes / segmentLiveBytes;
-        if (score > bestScore) {
-          best = segment;
-          bestScore = score;
-        }
+        candidates.add(segment);
       }
     }
     double allowedBytes =
         store.settings.garbageRatio() * liveBytes
             + HISTORY_GARBAGE_RATIO * Math.sqrt((double) store.getHistoryBytes() * liveBytes);
     long excessBytes = garbageBytes - 2 * store.settings.minSegmentBytes();
+    boolean exceedsAllowance = excessBytes > allowedBytes;
     boolean savesSpace =
-        best != null
-            && excessBytes > MIN_GARBAGE_RATIO * liveBytes
+        excessBytes > MIN_GARBAGE_RATIO * liveBytes
             && excessBytes
-                > store.disk.getUsableBytes(store.directory) / FREE_BYTES_PER_GARBAGE_BYTE
-            // It saves none unless the segment can be packed afterwards.
-            && store.hasSpaceFor(best.sizeBytes);
-    return excessBytes > allowedBytes || savesSpace ? best : null;
+                > store.disk.getUsableBytes(store.directory) / FREE_BYTES_PER_GARBAGE_BYTE;
+    Segment best = exceedsAllowance || savesSpace ? findBestSegment(candidates) : null;
+    // Within the allowance, it saves no space unless the segment can be packed afterwards.
+    if (best == null || store.hasSpaceFor(exceedsAllowance ? best.liveBytes : best.sizeBytes)) {
+      store.isCompactionBlocked = false;
+      return best;
+    }
+    // The last space goes only to segments that the next checkpoint lets the store delete.
+    long maxCopyBytes = store.getMaxReclaimCopyBytes();
+    candidates.removeIf(
+        segment -> segment.supersededTid > store.horizonTid || segment.liveBytes > maxCopyBytes);
+    Segment expired = findBestSegment(candidates);
+    store.isCompactionBlocked = expired == null;
+    return expired;
+  }
+
+  private @Nullable Segment findBestSegment(List<Segment> candidates) {
+    Segment best = null;
+    double bestScore = 0;
+    for (Segment segment : candidates) {
+      long liveBytes = segment.liveBytes;
+      // Garbage in an old segment grows slowly, so waiting for more gains less.
+      double ageWeight = Math.sqrt(1.0 + store.lastTid - segment.createdTid);
+      double score = liveBytes == 0 ? 0 : ageWeight * (segment.sizeBytes - liveBytes) / liveBytes;
+      if (score > bestScore) {
+        best = segment;
+        bestScore = score;
+      }
+    }
+    return best;
   }
 
   private void relocateRecords(Segment segment) {

@@ -3,7 +3,10 @@ package dev.tidemark.storage.segment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Estimates the bytes superseded above the horizon. The store's write lock guards it. */
+/**
+ * Estimates the bytes superseded above the horizon. The store's write lock guards it, but any
+ * thread may call {@link #getHistoryBytes}.
+ */
 final class HistoryMeter {
   private static final long MIN_SAMPLE_BYTES = 16 << 10;
 
@@ -14,6 +17,7 @@ final class HistoryMeter {
   private long totalBytes;
   private long sampledBytes;
   private long expiredBytes;
+  private volatile long historyBytes;
 
   /** The history that existed when the store was opened, which has no samples of its own. */
   private final Sample initial;
@@ -25,10 +29,12 @@ final class HistoryMeter {
     samples.add(initial);
     totalBytes = historyBytes;
     sampledBytes = historyBytes;
+    this.historyBytes = historyBytes;
   }
 
   void addBytes(long tid, long supersededBytes) {
     totalBytes += supersededBytes;
+    historyBytes = totalBytes - expiredBytes;
     if (totalBytes - sampledBytes > Math.max(MIN_SAMPLE_BYTES, getHistoryBytes() / 1024)) {
       samples.add(new Sample(tid, totalBytes));
       sampledBytes = totalBytes;
@@ -48,6 +54,7 @@ final class HistoryMeter {
     if (horizonTid >= lastTid) {
       expiredBytes = totalBytes;
     }
+    historyBytes = totalBytes - expiredBytes;
   }
 
   /** Returns the lowest known TID after which at most {@code maxBytes} were superseded. */
@@ -62,6 +69,6 @@ final class HistoryMeter {
   }
 
   long getHistoryBytes() {
-    return totalBytes - expiredBytes;
+    return historyBytes;
   }
 }

@@ -153,16 +153,16 @@ final class Maintenance implements AutoCloseable {
 
   /** Scrubs at most one page, which limits the read rate and the wait of a checkpoint. */
   private void scrubMetadata() {
-    Integer pageNumber = store.indexFiles.pollPendingPage();
-    if (pageNumber == null && !manifestScrubPending.getAndSet(false)) {
+    // A checkpoint may be waiting for the space that this thread's deletions free.
+    if (!store.checkpointLock.tryLock()) {
       return;
     }
-    store.checkpointLock.lock();
     try {
-      if (pageNumber == null) {
-        MirroredFiles.repairFile(store.disk, store.directory.resolve(Manifest.FILE_NAME));
-      } else {
+      Integer pageNumber = store.indexFiles.pollPendingPage();
+      if (pageNumber != null) {
         store.indexFiles.scrubPage(store.index.getPage(pageNumber).getStoredState());
+      } else if (manifestScrubPending.getAndSet(false)) {
+        MirroredFiles.repairFile(store.disk, store.directory.resolve(Manifest.FILE_NAME));
       }
     } catch (IOException | UncheckedIOException | DamagedRecordException failure) {
       logger.error("Cannot scrub the index or the manifest in {}", store.directory, failure);
@@ -198,8 +198,13 @@ final class Maintenance implements AutoCloseable {
     return mergeChains() || maintained || compacted;
   }
 
-  /** Packing goes first, since it frees the space that a compaction takes. */
+  /** A checkpoint and packing go first, since they free the space that a compaction takes. */
   private boolean compactSegments() throws IOException {
+    if (checkpointer.hasUnsavedObsoleteSegment()
+        && !store.hasSpaceFor(store.segments.getTargetSegmentBytes())) {
+      checkpointer.writeCheckpoint();
+      return true;
+    }
     return packer.packSegment() || compactor.compactSegment();
   }
 
@@ -211,8 +216,9 @@ final class Maintenance implements AutoCloseable {
   private boolean maintainFiles() throws IOException {
     scrubMetadata();
     store.segments.getSpareFiles().deleteExpiredFile(store.settings.spareLifetime());
+    store.exportLinks.removeDeletedExports();
     boolean deleted = checkpointer.deleteObsoleteSegment();
-    if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES) {
+    if (store.index.getUnsavedUpdateCount() > MAX_UNSAVED_UPDATES && store.hasSpaceFor(0)) {
       checkpointer.writeCheckpoint();
       return true;
     }

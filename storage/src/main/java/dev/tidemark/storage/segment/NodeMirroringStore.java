@@ -10,6 +10,7 @@ import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreReader;
+import dev.tidemark.storage.StoreSpace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -84,8 +85,17 @@ public final class NodeMirroringStore extends ForwardingObjectStore {
   /** Includes the mirror's history, which shares the disk and the horizon. */
   @Override
   public long getHistoryBytes() {
-    Long mirrorBytes = readMirror(SegmentObjectStore::getHistoryBytes);
-    return store.getHistoryBytes() + (mirrorBytes == null ? 0 : mirrorBytes);
+    // These sizes are on the heap, so they need no lock against the mirror's close.
+    SegmentObjectStore mirror = mirrorStore;
+    return store.getHistoryBytes() + (mirror == null ? 0 : mirror.getHistoryBytes());
+  }
+
+  @Override
+  public StoreSpace measureSpace(long horizonTid) {
+    SegmentObjectStore mirror = mirrorStore;
+    return store
+        .measureSpace(horizonTid)
+        .addSpace(mirror == null ? StoreSpace.NONE : mirror.measureSpace(horizonTid));
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.IndexVisitor;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.StoreSpace;
 import dev.tidemark.storage.VersionPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -446,6 +447,16 @@ public final class SegmentObjectStore implements ObjectStore {
     return store.segments.getSizeBytes()
         + store.segments.getSpareFiles().getSizeBytes()
         + 2 * store.indexFiles.getSizeBytes();
+  }
+
+  @Override
+  public StoreSpace measureSpace(long horizonTid) {
+    return store.measureSpace(horizonTid);
+  }
+
+  @Override
+  public long getSegmentBytes() {
+    return store.segments.getTargetSegmentBytes();
   }
 
   @Override

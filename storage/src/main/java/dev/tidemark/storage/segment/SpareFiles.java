@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
@@ -22,6 +23,9 @@ final class SpareFiles {
 
   /** Deletions are not paced while the spare files exceed this fraction of the free space. */
   private static final int SCARCE_SPACE_DIVISOR = 8;
+
+  /** Spare files above this fraction of the free space are deleted before they expire. */
+  private static final int FULL_DISK_DIVISOR = 4;
 
   private record Spare(Path path, long sizeBytes, long addedNanos) {}
 
@@ -70,18 +74,23 @@ final class SpareFiles {
   void deleteExpiredFile(Duration lifetime) throws IOException {
     Spare oldest = spares.peekFirst();
     long startNanos = environment.nanoClock.getAsLong();
-    if (oldest != null
-        && (spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos())
-        && (startNanos - nextDeletionNanos >= 0 || isSpaceScarce(oldest.path()))
+    if (oldest == null) {
+      return;
+    }
+    long sizeBytes = getSizeBytes();
+    long usableBytes =
+        environment.disk.getUsableBytes(Objects.requireNonNull(oldest.path().getParent()));
+    boolean isExpired =
+        spares.size() > MAX_FILE_COUNT || startNanos - oldest.addedNanos() > lifetime.toNanos();
+    boolean isDue =
+        startNanos - nextDeletionNanos >= 0 || sizeBytes > usableBytes / SCARCE_SPACE_DIVISOR;
+    // Nothing else can use a spare file's space, so none is kept on a nearly full disk.
+    if (((isExpired && isDue) || sizeBytes > usableBytes / FULL_DISK_DIVISOR)
         && spares.remove(oldest)) {
       environment.disk.deleteFile(oldest.path());
       nextDeletionNanos =
           startNanos + DELETION_INTERVAL_FACTOR * (environment.nanoClock.getAsLong() - startNanos);
     }
-  }
-
-  private boolean isSpaceScarce(Path path) throws IOException {
-    return getSizeBytes() > environment.disk.getUsableBytes(path) / SCARCE_SPACE_DIVISOR;
   }
 
   long getSizeBytes() {

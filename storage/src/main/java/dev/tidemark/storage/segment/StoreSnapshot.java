@@ -74,10 +74,12 @@ public final class StoreSnapshot implements AutoCloseable {
     store.writeLock.lock();
     try {
       historyBytes = Math.min(maxHistoryBytes, store.getHistoryBytes());
-      long oldestTid = Math.max(Math.max(horizonTid, store.horizonTid), store.historyFloorTid);
-      floorTid =
-          Math.clamp(store.history.findOldestTid(maxHistoryBytes, lastTid), oldestTid, lastTid);
-      releaseHorizon = store.holdHorizon(floorTid);
+      synchronized (store.horizonLock) {
+        long oldestTid = Math.max(Math.max(horizonTid, store.horizonTid), store.historyFloorTid);
+        floorTid =
+            Math.clamp(store.history.findOldestTid(maxHistoryBytes, lastTid), oldestTid, lastTid);
+        releaseHorizon = store.holdHorizon(floorTid);
+      }
     } finally {
       store.writeLock.unlock();
     }

@@ -2,6 +2,7 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.base.io.Disk;
+import dev.tidemark.storage.StoreSpace;
 import dev.tidemark.storage.StoreStoppedException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of one open {@link SegmentObjectStore} share, and the locks that guard it. */
 final class StoreState implements AutoCloseable {
-  /** Serializes checkpoints, exports and deletions of files. Taken first. */
+  /** A checkpoint gets this fraction of the smallest segment size. */
+  private static final int CHECKPOINT_SPACE_DIVISOR = 4;
+
+  /** Serializes checkpoints and exports. Taken first. */
   final ReentrantLock checkpointLock = new ReentrantLock();
 
   /** Guards {@link #coldWriter}. Taken second. */
@@ -22,6 +26,15 @@ final class StoreState implements AutoCloseable {
 
   /** Guards the other two writers and changes to the index and space accounting. Taken last. */
   final ReentrantLock writeLock = new ReentrantLock();
+
+  /**
+   * Serializes the removal of segments with the code that must see a fixed set of them. No write
+   * waits for disk space under it, so a full disk cannot stop deletions.
+   */
+  final ReentrantLock deletionLock = new ReentrantLock();
+
+  /** Guards changes of {@link #horizonTid} and of its holds. It is held across no I/O. */
+  final Object horizonLock = new Object();
 
   final StoreEnvironment environment;
   final Disk disk;
@@ -31,6 +44,7 @@ final class StoreState implements AutoCloseable {
   final IndexFiles indexFiles;
   final ObjectIndex index;
   final HistoryMeter history;
+  final ExportLinks exportLinks;
 
   /** Receives new versions. */
   final SegmentWriter hotWriter;
@@ -49,6 +63,12 @@ final class StoreState implements AutoCloseable {
   /** See {@link Manifest#historyFloorTid}. */
   volatile long historyFloorTid;
 
+  /** Whether a compaction is due, but fits the disk only once the horizon has risen. */
+  volatile boolean isCompactionBlocked;
+
+  /** The same for a merge of chains. */
+  volatile boolean isMergeBlocked;
+
   /** The TIDs above which the horizon must not rise. */
   private final Map<Object, Long> horizonHolds = new ConcurrentHashMap<>();
 
@@ -64,6 +84,7 @@ final class StoreState implements AutoCloseable {
     lastTid = manifest.lastTid();
     historyFloorTid = manifest.historyFloorTid();
     history = new HistoryMeter(lastTid, manifest.historyBytes());
+    exportLinks = new ExportLinks(disk);
     segments = new SegmentTable(environment, directory, settings.minSegmentBytes(), manifest);
     indexFiles = new IndexFiles(environment, directory, manifest.indexFileSizes());
     index = new ObjectIndex(manifest.pages(), indexFiles, arena);
@@ -101,17 +122,14 @@ final class StoreState implements AutoCloseable {
 
   /** Raises the horizon toward {@code tid}, as far as the holds allow. */
   void raiseHorizon(long tid) {
-    writeLock.lock();
-    try {
+    synchronized (horizonLock) {
       horizonTid = Math.max(horizonTid, horizonHolds.values().stream().reduce(tid, Math::min));
-    } finally {
-      writeLock.unlock();
     }
   }
 
   /**
    * Keeps the horizon from rising above {@code tid}, until the returned action runs. Requires the
-   * write lock.
+   * horizon lock.
    */
   Runnable holdHorizon(long tid) {
     Invariant.check(tid >= horizonTid, "a held TID is retained", tid, horizonTid);
@@ -125,9 +143,46 @@ final class StoreState implements AutoCloseable {
     return disk.getUsableBytes(directory) < segments.getSizeBytes();
   }
 
-  /** On a nearly full disk, maintenance waits for deletions instead of failing a write. */
+  /**
+   * Returns whether there is space for writes that free nothing before the horizon rises. On a
+   * nearly full disk, they wait for deletions.
+   */
   boolean hasSpaceFor(long copiedBytes) throws IOException {
     return disk.getUsableBytes(directory) >= 2 * (copiedBytes + settings.minSegmentBytes());
+  }
+
+  /** Returns the most that may be copied in order to delete a segment after the next checkpoint. */
+  long getMaxReclaimCopyBytes() throws IOException {
+    return disk.getUsableBytes(directory) - settings.minSegmentBytes() / CHECKPOINT_SPACE_DIVISOR;
+  }
+
+  /** Implements {@link SegmentObjectStore#measureSpace}. */
+  StoreSpace measureSpace(long tid) {
+    long releasedBytes = segments.getSpareFiles().getSizeBytes() + exportLinks.getHeldBytes();
+    long retainedBytes = isCompactionBlocked || isMergeBlocked ? getHistoryBytes() : 0;
+    for (Segment segment : segments.getSegments()) {
+      if (!segment.holdsPatches && segment.sealed && segment.liveBytes == 0) {
+        if (segment.supersededTid <= tid) {
+          releasedBytes += segment.sizeBytes;
+        } else {
+          retainedBytes += segment.sizeBytes;
+        }
+      }
+    }
+    // Segments of patches are deleted oldest first.
+    boolean isReleased = true;
+    for (Segment segment : segments.listPatchSegments()) {
+      if (!segment.sealed || segment.liveBytes > 0) {
+        break;
+      }
+      isReleased &= segment.supersededTid <= tid;
+      if (isReleased) {
+        releasedBytes += segment.sizeBytes;
+      } else {
+        retainedBytes += segment.sizeBytes;
+      }
+    }
+    return new StoreSpace(releasedBytes, retainedBytes);
   }
 
   /** Waits for a running {@link #replaceEntry}, which changes the index before the segments. */
@@ -140,14 +195,16 @@ final class StoreState implements AutoCloseable {
     }
   }
 
+  /** Does not wait for the write lock, whose holder may be waiting for the disk. */
   long getHistoryBytes() {
-    writeLock.lock();
-    try {
-      history.expireBytes(horizonTid, lastTid);
-      return history.getHistoryBytes();
-    } finally {
-      writeLock.unlock();
+    if (writeLock.tryLock()) {
+      try {
+        history.expireBytes(horizonTid, lastTid);
+      } finally {
+        writeLock.unlock();
+      }
     }
+    return history.getHistoryBytes();
   }
 
   /** Refuses all later changes: after a failed write or sync, only a restart is safe. */
