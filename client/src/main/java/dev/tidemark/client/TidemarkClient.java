@@ -57,7 +57,8 @@ public interface TidemarkClient extends AutoCloseable {
 
   /**
    * Begins a read-only transaction at exactly {@code tid}. Its loads throw {@link
-   * SnapshotTooOldException} if that snapshot is no longer retained.
+   * SnapshotTooOldException} if that snapshot is no longer retained. Otherwise its versions are
+   * pinned on return, which for an old {@code tid} takes a round trip to the primary.
    *
    * @throws IllegalArgumentException if {@code tid} is above the database's last TID
    * @throws HistoryDivergedException if {@code tid} belongs to a history that a restore abandoned

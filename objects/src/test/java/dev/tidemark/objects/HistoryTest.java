@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.CommitSummary;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.testkit.EmbeddedServer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +133,28 @@ final class HistoryTest {
       assertThat(feed.readBatch())
           .containsOnly(
               new ChangeFeed.Item<>(note, Optional.empty(), Optional.of(new Note("last"))));
+    }
+  }
+
+  /** Bug 764. The watermark's pin moves on first, so that only the past snapshot holds its TID. */
+  @Test
+  void trimSparesAPastSnapshotFromItsFirstMoment() {
+    try (EmbeddedServer server = EmbeddedServer.start(Map.of("history.pin_grace", "1s"));
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long oid = client.run(tx -> tx.create(new byte[] {0}));
+      long[] tids = new long[4];
+      for (int index = 0; index < tids.length; index++) {
+        tids[index] = client.begin().store(oid, new byte[] {(byte) index}).commit();
+      }
+      long lastTid = tids[tids.length - 1];
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> client.getHistory().trimHistory(tids[1]) == tids[1]);
+
+      try (ReadTransaction past = client.beginAt(tids[1])) {
+        assertThat(client.getHistory().trimHistory(lastTid)).isEqualTo(tids[1]);
+        assertThat(past.load(oid)).containsExactly(1);
+      }
     }
   }
 

@@ -94,7 +94,19 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public ReadTransaction beginAt(long tid) {
-    return openSnapshot(core.chooseSnapshotAt(tid));
+    CompletableFuture<SnapshotPoint> point = core.chooseSnapshotAt(tid);
+    long waitNanos = measureWait(point);
+    Snapshot snapshot = core.openSnapshot(Futures.await(point));
+    try {
+      CompletableFuture<SnapshotPoint> confirmation = core.confirmPin(snapshot);
+      waitNanos += measureWait(confirmation);
+      Futures.await(confirmation);
+    } catch (RuntimeException | Error failure) {
+      snapshot.close();
+      throw failure;
+    }
+    return addSnapshotWait(
+        new BlockingReadTransaction(core, snapshot, monitor), snapshot, waitNanos);
   }
 
   @Override

@@ -122,6 +122,16 @@ public final class ClientCore {
     return new Snapshot(session, point);
   }
 
+  /**
+   * Completes once the primary knows the pin of the open {@code snapshot}. The regular pings hold
+   * only the history from the watermark on, and would report an older snapshot too late.
+   */
+  public CompletableFuture<SnapshotPoint> confirmPin(Snapshot snapshot) {
+    return session.pins.isConfirmed(snapshot.getTid()) || snapshot.getTid() == getWatermark()
+        ? CompletableFuture.completedFuture(snapshot.getPoint())
+        : chooseLatestSnapshot();
+  }
+
   public WritableSnapshot openTransaction(SnapshotPoint point) {
     return new WritableSnapshot(session, point);
   }

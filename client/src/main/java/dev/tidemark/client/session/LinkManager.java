@@ -7,6 +7,7 @@ import dev.tidemark.client.session.SessionState.Serving;
 import dev.tidemark.client.session.SessionState.Stopped;
 import dev.tidemark.client.session.SessionState.Surveying;
 import dev.tidemark.client.session.SessionState.Verifying;
+import dev.tidemark.protocol.Message.Ping;
 import dev.tidemark.protocol.Message.Pong;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.transport.Connector;
@@ -115,6 +116,7 @@ public final class LinkManager {
     lastPongNanos = pong.sendNanos();
     session.oidPool.discardOidsBelow(pong.claimedOid() + 1);
     heartbeat.recordPong(pong, nowNanos);
+    session.pins.recordPong(pong);
     if (!pong.serverAddresses().isEmpty()) {
       servers.addMembers(link.address, pong.serverAddresses());
     }
@@ -274,12 +276,14 @@ public final class LinkManager {
     // Without a lease no snapshot can start at this watermark, so it must not hold back the
     // horizon.
     long nextSnapshotTid = lease.findGeneration() == null ? Long.MAX_VALUE : watermark.getTid();
-    link.send(
+    Ping ping =
         heartbeat.createPing(
             nowNanos,
             watermark.getTid(),
             Math.min(
-                nextSnapshotTid, session.pins.findOldestTid(watermark.getGeneration(), nowNanos))));
+                nextSnapshotTid, session.pins.findOldestTid(watermark.getGeneration(), nowNanos)));
+    session.pins.recordPing(ping);
+    link.send(ping);
   }
 
   /** Pongs in the socket may answer pings from before the suspend. */

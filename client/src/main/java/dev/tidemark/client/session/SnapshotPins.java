@@ -1,6 +1,8 @@
 package dev.tidemark.client.session;
 
 import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.protocol.Message.Ping;
+import dev.tidemark.protocol.Message.Pong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,29 @@ public final class SnapshotPins {
   }
 
   private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+
+  /** The primary holds the history from this TID on. Only the session's scheduler writes it. */
+  private volatile long confirmedTid = Long.MAX_VALUE;
+
+  private Ping lastPing = new Ping(0, 0, Long.MAX_VALUE, false);
+
+  /** Returns whether the primary already holds the versions of a snapshot at {@code tid}. */
+  public boolean isConfirmed(long tid) {
+    return tid >= confirmedTid;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
+  void recordPing(Ping ping) {
+    lastPing = ping;
+    confirmedTid = Math.max(confirmedTid, ping.oldestSnapshotTid());
+  }
+
+  /** A pong follows a barrier, which has carried its ping's pin to the primary. */
+  void recordPong(Pong pong) {
+    if (pong.sendNanos() == lastPing.sendNanos()) {
+      confirmedTid = lastPing.oldestSnapshotTid();
+    }
+  }
 
   public void setMaxAge(long maxAgeMillis) {
     maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(maxAgeMillis);

@@ -249,6 +249,8 @@ final class ClientSession extends Session {
     // A snapshot under this ping's lease includes every commit that is published now.
     pinnedTid = Math.min(ping.oldestSnapshotTid(), context.tail().getLastTid());
     lastPingNanos = getNanos();
+    // The round that answers this ping must carry its pin.
+    group.addPin(pinnedTid);
     lag.recordPing(ping.watermark(), context.tail().getLastTid(), lastPingNanos);
     // The first pong ends a client's outage, so it is always urgent.
     long round = context.barriers().request(ping.urgent() || cursor == null);

@@ -122,6 +122,11 @@ public final class SessionGroup {
         });
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this group's scheduler writes it.
+  void addPin(long tid) {
+    pinnedTid = Math.min(pinnedTid, tid);
+  }
+
   void awaitBarrier(ClientSession client) {
     awaitingBarrier.add(client);
   }
