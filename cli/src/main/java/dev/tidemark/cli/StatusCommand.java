@@ -122,6 +122,15 @@ final class StatusCommand implements Callable<Integer> {
                 .formatted(server.memberId(), copy.sourceId(), copy.progress().formatText()));
       }
     }
+    List<ServerStatus> statuses =
+        status.servers().stream().flatMap(server -> Stream.ofNullable(server.status())).toList();
+    for (ServerStatus server : statuses) {
+      if (server.hasOnlyCopyOfHistory(statuses)) {
+        sections.add(
+            "Server %s is the only running member with the oldest history; keep its data"
+                .formatted(server.memberId()));
+      }
+    }
     status.servers().stream()
         .flatMap(server -> Stream.ofNullable(server.error()))
         .map(Text::escape)

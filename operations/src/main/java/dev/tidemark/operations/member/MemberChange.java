@@ -4,6 +4,7 @@ import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.status.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,24 @@ record MemberChange(@Nullable Member added, List<Member> removed) {
           ("A replicated cluster needs at least %s voters. Use 'tidemark member add' and then"
                   + " 'tidemark member replace'")
               .formatted(ClusterKind.MIN_VOTER_COUNT));
+    }
+  }
+
+  /** Refuses to remove a server that has history which no remaining member has. */
+  void checkKeepsHistory(ClusterView view) {
+    List<ServerStatus> remaining =
+        view.statuses().values().stream()
+            .filter(status -> !removesMember(status.memberId()))
+            .toList();
+    for (ServerStatus status : view.statuses().values()) {
+      if (removesMember(status.memberId()) && status.hasOnlyCopyOfHistory(remaining)) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            ("Server %s has history that no remaining member has. Let another member copy the store"
+                    + " again, with an empty data directory, or drop that history with 'tidemark"
+                    + " history trim'; nothing was changed")
+                .formatted(status.memberId()));
+      }
     }
   }
 

@@ -110,6 +110,7 @@ abstract class OnlineCommand implements Callable<Integer> {
         view = waitUntil("server " + added.id() + " serves", next -> next.isServing(added.id()));
       }
     }
+    change.checkKeepsHistory(view);
     List<Member> drainedMembers = new ArrayList<>();
     try {
       for (Member member : change.removed()) {

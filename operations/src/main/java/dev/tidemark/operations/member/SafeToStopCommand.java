@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.server.status.ServerStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -14,6 +15,11 @@ final class SafeToStopCommand extends OnlineCommand {
   @Override
   String execute(ClusterView view) {
     view.checkSafeToStop(memberId);
-    return "Server " + memberId + " is safe to stop.";
+    ServerStatus status = view.statuses().get(memberId);
+    boolean hasOnlyCopy = status != null && status.hasOnlyCopyOfHistory(view.statuses().values());
+    return "Server "
+        + memberId
+        + " is safe to stop."
+        + (hasOnlyCopy ? " Keep its data: no other running member has the oldest history." : "");
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.server.status.ServerStatus;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides the source of a store copy and how much history it takes.
@@ -32,23 +33,57 @@ public record HistorySurvey(ServerStatus primary, Collection<ServerStatus> statu
    * replicas count, since any of them may become a voter.
    */
   public boolean needsAllHistory() {
-    return statuses.stream().anyMatch(status -> getFloorTid(status) > 0 || !status.verified());
+    return statuses.stream()
+        .anyMatch(status -> status.computeEffectiveFloorTid() > 0 || !status.verified());
+  }
+
+  /**
+   * Returns the {@code members} that cannot supply a copy now, but may have history after {@code
+   * lastTid} that every present source lacks.
+   */
+  List<Member> listUnavailableHolders(List<Member> members, long lastTid, long minFreeBytes) {
+    long floorTid =
+        members.stream()
+            .mapToLong(member -> getSourceFloorTid(member, minFreeBytes))
+            .min()
+            .orElse(0);
+    return members.stream()
+        .filter(
+            member ->
+                floorTid > lastTid
+                    && member.id() != primary.memberId()
+                    && findStatus(member)
+                        .map(
+                            status ->
+                                status.copy() == null
+                                    && status.lastTid() > 0
+                                    && status.computeEffectiveFloorTid() < floorTid)
+                        .orElse(true))
+        .toList();
+  }
+
+  /** Returns whether the verified voters that have answered are a majority. */
+  boolean hasMajority() {
+    List<Member> voters = primary.members().stream().filter(Member::voter).toList();
+    return voters.stream()
+            .filter(voter -> findStatus(voter).filter(ServerStatus::verified).isPresent())
+            .count()
+        > voters.size() / 2;
+  }
+
+  private Optional<ServerStatus> findStatus(Member member) {
+    return statuses.stream().filter(status -> status.memberId() == member.id()).findAny();
   }
 
   private long getSourceFloorTid(Member member, long minFreeBytes) {
     if (member.id() == primary.memberId()) {
-      return getFloorTid(primary);
+      return primary.computeEffectiveFloorTid();
     }
     return statuses.stream()
         .filter(status -> status.memberId() == member.id())
         .filter(status -> status.serving() && status.freeDiskBytes() >= minFreeBytes)
-        .mapToLong(HistorySurvey::getFloorTid)
+        .mapToLong(ServerStatus::computeEffectiveFloorTid)
         .findAny()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /** Returns 0 for a server that has all history. */
-  private static long getFloorTid(ServerStatus status) {
-    return status.historyFloorTid() > status.horizonTid() ? status.historyFloorTid() : 0;
   }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.server.command.Json;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyExports;
 import dev.tidemark.server.copy.CopyExports.ExportedState;
+import dev.tidemark.server.copy.CopyHistoryGuard;
 import dev.tidemark.server.copy.CopyPeers;
 import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopySource;
@@ -72,6 +73,10 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   private final AtomicBoolean cleanupQueued = new AtomicBoolean();
   private final Object leaderLock = new Object();
   private volatile Replica replica;
+
+  /** Only the installer's thread uses it. */
+  private CopyHistoryGuard historyGuard = new CopyHistoryGuard();
+
   private long term;
   private @Nullable Member leader;
 
@@ -198,6 +203,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
       onFailure(failure);
       throw new IllegalStateException("The copy cannot be opened", failure);
     }
+    historyGuard = new CopyHistoryGuard();
     Member source = download.source();
     receiver.releaseExport(source, download.exportId());
     LOGGER.info("Installed the copy of server {} at index {}", source.id(), getPosition().index());
@@ -219,16 +225,26 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     List<Member> others = members.stream().filter(member -> member.id() != selfId).toList();
     HistorySurvey survey =
         new HistorySurvey(primaryStatus, node.fetchStatuses(others, STATUS_TIMEOUT));
+    long minFreeBytes = node.config().get(Settings.MIN_FREE_SPACE);
     CopyPeers peers =
         new CopyPeers(
-            survey.sortSources(others, node.config().get(Settings.MIN_FREE_SPACE)),
+            survey.sortSources(others, minFreeBytes),
             members.stream().anyMatch(member -> member.id() == selfId && member.voter()),
             node.log().isVerified(),
             this::isPeerVerified);
+    historyGuard.checkSources(
+        survey,
+        others,
+        replica.getCore().getState().getLastTid(),
+        peers.receiverIsVoter() && peers.receiverIsVerified(),
+        minFreeBytes,
+        System.nanoTime());
     return receiver.downloadState(
         peers,
         minimumIndex,
-        survey.needsAllHistory() ? Long.MAX_VALUE : node.config().get(Settings.COPY_HISTORY_SIZE));
+        historyGuard.needsAllHistory()
+            ? Long.MAX_VALUE
+            : node.config().get(Settings.COPY_HISTORY_SIZE));
   }
 
   private boolean isPeerVerified(Member peer) {

@@ -6,6 +6,7 @@ import dev.tidemark.server.commit.validation.ConflictStatistics;
 import dev.tidemark.server.session.ClientStatus;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -73,6 +74,22 @@ public record ServerStatus(
 
   /** Answered with an array of {@link ConflictStatistics.ContendedObject}. */
   public static final String CONFLICTS_COMMAND = "conflicts";
+
+  /** Returns the TID at which this server's own history begins, or 0 if it has all history. */
+  public long computeEffectiveFloorTid() {
+    return historyFloorTid > horizonTid ? historyFloorTid : 0;
+  }
+
+  /** Returns whether this server has history that none of {@code others} has. */
+  public boolean hasOnlyCopyOfHistory(Collection<ServerStatus> others) {
+    return verified
+        && others.stream()
+                .filter(other -> other.memberId != memberId && other.verified)
+                .mapToLong(ServerStatus::computeEffectiveFloorTid)
+                .min()
+                .orElse(0)
+            > Math.max(historyFloorTid, horizonTid);
+  }
 
   /** Asks the server at the other end of {@code client}. */
   public static ServerStatus fetch(ControlClient client) {
