@@ -1,14 +1,25 @@
 package dev.tidemark.server.copy;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.status.ServerStatus;
+import dev.tidemark.transport.control.ControlException;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
-/** Fetches versions over control connections, with a timeout for their size. Thread-safe. */
+/**
+ * Fetches versions over control connections. A version that may be large has a timeout for its
+ * size, but only while the peer answers probes. Thread-safe.
+ */
 public final class RemoteRepairSource implements RepairSource, AutoCloseable {
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
   /** The slowest link over which every record can be repaired. */
   private static final int MIN_BYTES_PER_SECOND = 512 << 10;
@@ -27,11 +38,38 @@ public final class RemoteRepairSource implements RepairSource, AutoCloseable {
     if (expectedBytes < MIN_BYTES_PER_SECOND) {
       return sendRequest(sharedConnections, peer, request);
     }
-    // A request with a small reply goes first, so that a silent peer costs only the base timeout.
-    var _ = sharedConnections.runCommand(peer, ServerStatus.COMMAND, new byte[0]);
     Duration timeout = BASE_TIMEOUT.plusSeconds(expectedBytes / MIN_BYTES_PER_SECOND);
-    try (PeerConnections connections = connectionFactory.apply(timeout)) {
-      return sendRequest(connections, peer, request);
+    FutureTask<Version> transfer =
+        new FutureTask<>(
+            () -> {
+              try (PeerConnections connections = connectionFactory.apply(timeout)) {
+                return sendRequest(connections, peer, request);
+              }
+            });
+    Thread.startVirtualThread(transfer);
+    try {
+      return waitForTransfer(transfer, peer);
+    } finally {
+      transfer.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  /** Fails as soon as {@code peer} misses the base timeout for a request with a small reply. */
+  private Version waitForTransfer(Future<Version> transfer, Member peer) {
+    while (true) {
+      try {
+        return transfer.get(PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        var _ = sharedConnections.runCommand(peer, ServerStatus.COMMAND, new byte[0]);
+      } catch (ExecutionException failure) {
+        if (failure.getCause() instanceof Error error) {
+          throw error;
+        }
+        throw (RuntimeException) failure.getCause();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new ControlException(ErrorCode.UNAVAILABLE, peer.clientAddress() + ": interrupted");
+      }
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -177,6 +178,42 @@ class PeerRepairTest {
 
       assertThat(loadVersion(source, 10).envelope()).isEqualTo(ENVELOPE);
     }
+  }
+
+  @Test
+  void peerThatFallsSilentDuringALargeRequestCostsOnlyTheBaseTimeout() {
+    AtomicBoolean paused = new AtomicBoolean();
+    try (ServerTransport transport = new ServerTransport("paused-peer", 1, false, _ -> {});
+        SocketListener listener =
+            transport.listen(
+                "127.0.0.1:0", null, 100, connection -> new PausingPeer(connection, paused));
+        RemoteRepairSource source =
+            new RemoteRepairSource(
+                timeout ->
+                    new PeerConnections(
+                        _ -> ControlClient.connect("127.0.0.1:" + listener.getPort(), timeout)))) {
+      assertThatThrownBy(
+              () -> source.fetchVersion(PEERS.getFirst(), new RepairRequest(OID, 1, 1), 40 << 20))
+          .hasMessageContaining("no reply within 1000 ms");
+    }
+  }
+
+  /** Answers nothing from its first request for a record on. */
+  private record PausingPeer(Connection connection, AtomicBoolean paused)
+      implements ConnectionHandler {
+    @Override
+    public void onMessage(long requestId, Message message) {
+      if (message instanceof AdminRequest request) {
+        paused.compareAndSet(false, request.command().equals(RepairRequest.COMMAND));
+        if (!paused.get()) {
+          connection.send(requestId, new AdminReply(new byte[0]));
+          connection.flush();
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {}
   }
 
   /** Delays each record by the time of its transfer over a slow link. */
