@@ -490,6 +490,10 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       leading.checkPromotionQuorum();
     }
     handover.checkHealth(findLeadership());
+    if (consensus.findLeader() == null && !consensus.isVoter(settings.memberId())) {
+      // It sends no vote requests, so only the hellos of these connections can show its removal.
+      consensus.listPeers().forEach(network::ensureConnection);
+    }
   }
 
   @Override

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may be a member, on simulated time. */
 class MembershipRulesTest {
@@ -71,6 +73,19 @@ class MembershipRulesTest {
     cluster.changeMembers(nodes.subList(0, 3).stream().map(Node::getMember).toList());
 
     nodes.getLast().start(false);
+
+    runtime.waitUntil("the removed server stops", () -> !cluster.getFailures().isEmpty());
+    assertThat(cluster.getFailures().removeFirst()).isInstanceOf(MemberRemovedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningServerStopsAfterItsRemoval(boolean isVoter) {
+    List<Node> nodes = startCluster(isVoter ? 4 : 3);
+    if (!isVoter) {
+      addReplica();
+    }
+    cluster.changeMembers(nodes.subList(0, 3).stream().map(Node::getMember).toList());
 
     runtime.waitUntil("the removed server stops", () -> !cluster.getFailures().isEmpty());
     assertThat(cluster.getFailures().removeFirst()).isInstanceOf(MemberRemovedException.class);
