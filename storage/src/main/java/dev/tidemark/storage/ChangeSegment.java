@@ -76,6 +76,19 @@ final class ChangeSegment {
     return List.copyOf(headers);
   }
 
+  /** Durably removes the blocks that end after {@code tid}. The segment is unusable afterwards. */
+  void truncateAfter(long tid) throws IOException {
+    for (Header header : getHeaders()) {
+      if (header.lastTid() > tid) {
+        try (DiskFile file = disk.openFile(path, OpenFlag.WRITE)) {
+          file.truncateFile(header.offset());
+          file.syncFile();
+        }
+        return;
+      }
+    }
+  }
+
   /** Visits {@code (startTid, endTid]}. Returns false if the visitor stopped. */
   boolean visitRecords(long startTid, long endTid, long maxBaseTid, ChangeRecords.Visitor visitor)
       throws IOException {

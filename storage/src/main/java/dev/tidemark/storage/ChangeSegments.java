@@ -257,6 +257,24 @@ final class ChangeSegments implements ChangeRecords {
     disk.deleteFile(segment.getPath());
   }
 
+  /** Implements {@link FileChangeLog#discardUnsyncedRecords}. */
+  static void discardUnsyncedRecords(Disk disk, Path directory) throws IOException {
+    long syncedTid = readSyncedTid(disk, directory);
+    long lastAfterTid = -1;
+    for (String name : StoreFiles.listNames(disk, directory, ChangeSegment.SUFFIX)) {
+      long afterTid = ChangeSegment.parseAfterTid(name);
+      if (afterTid >= syncedTid) {
+        disk.deleteFile(directory.resolve(name));
+      } else {
+        lastAfterTid = Math.max(lastAfterTid, afterTid);
+      }
+    }
+    disk.syncDirectory(directory);
+    if (lastAfterTid >= 0) {
+      new ChangeSegment(disk, directory, lastAfterTid).truncateAfter(syncedTid);
+    }
+  }
+
   static long readSyncedTid(Disk disk, Path directory) throws IOException {
     return ChecksummedFiles.readFile(disk, directory.resolve(STATE_FILE), OLDEST_FORMAT, FORMAT)
         .getLong();

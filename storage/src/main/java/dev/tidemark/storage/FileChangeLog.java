@@ -61,6 +61,15 @@ public final class FileChangeLog implements ChangeLog {
     }
   }
 
+  public static long readSyncedTid(Disk disk, Path directory) throws IOException {
+    return ChangeSegments.readSyncedTid(disk, directory);
+  }
+
+  /** Makes the closed log in {@code directory} end at {@link #readSyncedTid}. */
+  public static void discardUnsyncedRecords(Disk disk, Path directory) throws IOException {
+    ChangeSegments.discardUnsyncedRecords(disk, directory);
+  }
+
   /** Returns the file that holds the last synced TID of the log in {@code directory}. */
   public static Path getStateFile(Path directory) {
     return directory.resolve(ChangeSegments.STATE_FILE);

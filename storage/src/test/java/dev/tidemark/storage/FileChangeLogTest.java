@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileChangeLogTest extends ChangeLogContract {
   @Override
@@ -52,6 +54,22 @@ final class FileChangeLogTest extends ChangeLogContract {
 
     assertThat(listFiles(copy, "")).isNotEmpty().isEqualTo(files);
     assertThat(failure).isInstanceOf(DamagedRecordException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10, 3000})
+  void discardingUnsyncedRecordsKeepsExactlyTheSyncedOnes(int syncedCount) throws IOException {
+    appendCommits(syncedCount);
+    log.sync();
+    long syncedTid = log.getLastTid();
+    appendCommits(3000);
+    log.close();
+
+    FileChangeLog.discardUnsyncedRecords(Disk.SYSTEM, directory.resolve("log"));
+
+    log = openLog(directory.resolve("log"));
+    assertThat(log.getLastTid()).isEqualTo(syncedTid);
+    assertThat(log.visitCommits(INITIAL_TID, syncedTid, _ -> true)).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.operations.member;
 
+import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.OfflineLog;
 import dev.tidemark.server.command.CommandException;
@@ -43,6 +44,11 @@ final class RecoverCommand extends OfflineCommand {
   private static final String SURVIVORS_RISK =
       " Saved commits that no survivor had received are lost." + SECOND_CLUSTER_RISK;
 
+  /** Lets tests shorten the wait to the survivor's {@link Settings#MARKER_EXPIRY}. */
+  static final String SHORT_WAIT_PROPERTY = "tidemark.test.shortRecoveryWait";
+
+  private final boolean usesShortWait;
+
   @Mixin private DataLossOption dataLoss;
   @Mixin private NewClusterOptions cluster;
   @Mixin private DiscardedVotersOption discardedVoters;
@@ -53,6 +59,14 @@ final class RecoverCommand extends OfflineCommand {
       description =
           "Where to create the cluster of --servers from this server's data. Without it, the survivors in --servers keep their stores, and each runs this command. Without both, this server becomes standalone.")
   private @Nullable Path targetDirectory;
+
+  RecoverCommand() {
+    this(Boolean.getBoolean(SHORT_WAIT_PROPERTY));
+  }
+
+  RecoverCommand(boolean usesShortWait) {
+    this.usesShortWait = usesShortWait;
+  }
 
   @Override
   boolean isBlockedBy(ServerStatus peer) {
@@ -111,7 +125,9 @@ final class RecoverCommand extends OfflineCommand {
   }
 
   private MarkerExpiryWait startExpiryWait(ServerConfig config, List<Member> members) {
-    Duration expiry = config.get(Settings.MARKER_EXPIRY);
+    // The members that are down may have any expiry up to the default.
+    Duration expiry =
+        usesShortWait ? config.get(Settings.MARKER_EXPIRY) : LogSettings.DEFAULT_MARKER_EXPIRY;
     LOGGER.info(
         "Checking for {} s that the other members stay down, so that their disk markers expire",
         expiry.toSeconds());

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The voters of a cluster that is recovered in place. Every survivor must derive the same ones from
- * the same addresses, in any order.
+ * The voters of a cluster that is recovered in place. Survivors derive the same ones from the same
+ * addresses, in any order, unless one has missed an addition, which the elected log corrects.
  *
  * @param members the former members with their IDs and peer addresses, and then the new servers
  * @param newMembers the servers that start empty
@@ -42,7 +42,7 @@ record SurvivingVoters(List<Member> members, List<Member> newMembers) {
     if (2 * members.size() <= listed.size()) {
       throw new CommandException(
           ExitCode.USAGE,
-          "--servers: a majority must be survivors, but %s are no members. Use --directory, or recover a standalone server and convert it"
+          "--servers: a majority must be survivors, but %s are no members according to this server. If it has missed their addition, copy their [[members]] into its configuration. Otherwise use --directory, or recover a standalone server and convert it"
               .formatted(unknown.stream().map(Member::clientAddress).toList()));
     }
     members.sort(Comparator.comparingInt(Member::id));

@@ -87,7 +87,8 @@ record SurvivorSteps(Path configFile, DataDirectory directory, NewClusterOptions
     ClusterDirectory newServers = new ClusterDirectory(former);
     for (int memberId : newServers.listMemberIds()) {
       text.append(
-          "%nServer %s is new: copy %s to its host, from one survivor only."
+          ("%nServer %s is new: copy %s to its host, from one survivor only. If another survivor names"
+                  + " fewer new servers, this one has missed their addition: follow that one's output instead.")
               .formatted(memberId, newServers.getServerDirectory(memberId)));
     }
     return text.toString();

@@ -11,10 +11,12 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.RestoreCommand;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.directory.StateDirectory;
+import dev.tidemark.storage.FileChangeLog;
 import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -210,6 +213,78 @@ class SiteLossTest {
     TestCluster.runCommand(
         new BackupCommand(), ExitCode.USAGE, "--output", backup, "--servers", formatAddresses(4));
     checkRestoreRefusesLostTid(client.getClusterIdentity().ancestors().getLast(), 4);
+  }
+
+  @Test
+  void survivorThatMissedTheAdditionOfAnotherJoinsItsCluster() throws IOException {
+    startTwoSites(2);
+    TidemarkClient client = connectClient(formatAddresses(0, 1, 2), "north");
+    waitForReplicas(client, 3, 4);
+    cluster.killServer(4);
+    // Server 4 would derive ID 5 and the default peer address for server 6.
+    TestCluster.addMember(cluster, directory, 5);
+    TestCluster.addMember(cluster, directory, 6);
+    TestCluster.setMarkerExpiry(cluster, 6, "1s");
+    startServers(6);
+    long oid = createObject(client, "saved");
+    waitForReplicas(client, 3, 6);
+    List.of(0, 1, 2, 3, 6).forEach(cluster::killServer);
+
+    IntStream.of(3, 4, 6).forEach(id -> recoverServer(id, formatAddresses(3, 4, 6)));
+    startServers(3, 4, 6);
+
+    assertThat(cluster.findStatus(4).orElseThrow().members())
+        .extracting(Member::id)
+        .containsExactly(3, 4, 6);
+    cluster.killServer(3);
+    TidemarkClient successorClient = connectClient(formatAddresses(4, 6), "");
+    assertThat(loadText(successorClient, oid)).isEqualTo("saved");
+    assertThat(createObject(successorClient, "saved by 4 and 6")).isGreaterThan(oid);
+  }
+
+  /** The survivor's log loses every entry after its checkpoint. */
+  @Test
+  void survivorWhoseStateIsAheadOfItsLogStartsOrIsRefused(@TempDir Path saved) throws IOException {
+    cluster =
+        TestCluster.configure(directory)
+            .setting("storage.checkpoint_interval", "1h")
+            .create()
+            .start();
+    TidemarkClient client = connectClient(formatAddresses(0), "");
+    long oid = createObject(client, "before the checkpoint");
+    cluster.stopServer(0);
+    Path state = cluster.getDataDirectory(0).resolve("state");
+    Path savedState = saved.resolve("state");
+    for (Path file : FileTrees.listFiles(state)) {
+      DurableFiles.copyFile(file, savedState.resolve(state.relativize(file)));
+    }
+    startServers(0);
+    createObject(client, "after the checkpoint");
+    cluster.stop();
+    TestCluster.setMarkerExpiry(cluster, 0, "1s");
+    FileTrees.listFiles(cluster.getDataDirectory(0).resolve("log")).stream()
+        .filter(file -> file.getFileName().toString().startsWith("segment-"))
+        .forEach(FileTrees::deleteTree);
+
+    // The state after a crash between the sync of the store and the write of the checkpoint.
+    for (Path entry : FileTrees.listEntries(savedState)) {
+      if (Files.isRegularFile(entry)) {
+        Files.move(entry, state.resolve(entry.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    assertThat(runRecover(ExitCode.USAGE, 0, formatAddresses(0))).contains("intact only up to");
+
+    // The state after a crash before both, when only the change log has written its records.
+    FileTrees.deleteTree(state.resolve("objects"));
+    Files.move(savedState.resolve("objects"), state.resolve("objects"));
+    Files.move(
+        FileChangeLog.getStateFile(savedState.resolve("changes")),
+        FileChangeLog.getStateFile(state.resolve("changes")),
+        StandardCopyOption.REPLACE_EXISTING);
+    recoverServer(0, formatAddresses(0));
+    startServers(0);
+    assertThat(loadText(client, oid)).isEqualTo("before the checkpoint");
+    assertThat(createObject(client, "new")).isGreaterThan(oid);
   }
 
   private void checkRestoreRefusesLostTid(Ancestor parent, int serverId) {

@@ -248,6 +248,32 @@ class SupersededServersTest {
     cluster.start();
   }
 
+  @Test
+  void recoveryOutlastsTheSurvivorsOwnMarkerExpiry() {
+    CompletableFuture<String> output =
+        CompletableFuture.supplyAsync(
+            () ->
+                TestCluster.runCommand(
+                    new RecoverCommand(/* usesShortWait= */ false),
+                    ExitCode.IN_USE,
+                    "--config",
+                    configFile,
+                    "--accept-data-loss"),
+            Thread::startVirtualThread);
+    TestCluster.waitUntil(
+        "the recovery has begun",
+        cluster.getDataDirectory(0).resolve("recovered").toFile()::exists);
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofMinutes(1))
+        .failFast(output::isDone)
+        .until(() -> true);
+
+    cluster.startServer(1);
+
+    assertThat(output.join()).contains("Server 1 is running");
+  }
+
   private boolean isServing(int serverId) {
     return cluster.findStatus(serverId).filter(ServerStatus::serving).isPresent();
   }

@@ -25,6 +25,10 @@ import java.util.concurrent.Callable;
 
 /** Steps that the tests take on a cluster of real processes. */
 final class TestCluster {
+  static {
+    System.setProperty(RecoverCommand.SHORT_WAIT_PROPERTY, "true");
+  }
+
   private TestCluster() {}
 
   /** Returns a builder for small servers that purge their logs early. */

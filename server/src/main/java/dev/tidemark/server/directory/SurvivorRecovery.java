@@ -14,8 +14,12 @@ import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.state.ClusterFork;
+import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.segment.ExportInspector;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -27,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a stopped member of a replicated cluster into a {@link ClusterFork}. It replaces the log
- * and the configuration, and does not open the store. Both are staged first. The directory's
- * retirement then commits the change, after which a repeated run only completes the installation.
+ * and the configuration, and opens no store. Both are staged first. The directory's retirement then
+ * commits the change, after which a repeated run only completes the installation.
  */
 public final class SurvivorRecovery {
   static final String INTERRUPTION_REASON =
@@ -69,6 +73,7 @@ public final class SurvivorRecovery {
     ServerConfig config = ServerConfig.read(configFile, Map.of());
     ConfigFile content = createConfigFile(config, members, formerMembers);
     ServerConfig forkConfig = new ServerConfig(configFile, content, Map.of());
+    limitStateToLog(config);
     FileTrees.deleteTree(staging);
     try {
       DurableFiles.copyFile(configFile, staging.resolve(ServerConfig.FILE_NAME));
@@ -89,6 +94,35 @@ public final class SurvivorRecovery {
       throw failure;
     }
     directory.retire(INTERRUPTION_REASON);
+  }
+
+  /**
+   * Ensures that neither the store nor the change log has a commit that the intact log lacks: the
+   * fork would assign other entries to those indexes. The replay restores the records that this
+   * discards, so a later refusal has lost nothing.
+   */
+  private void limitStateToLog(ServerConfig config) throws IOException {
+    long logTid = HistoryEnd.readFrom(config, directory).tid();
+    StateDirectory state = directory.getState();
+    long storedTid;
+    try {
+      storedTid =
+          Math.max(
+              ExportInspector.readLastTid(state.getObjectsDirectory()),
+              FileChangeLog.readSyncedTid(state.disk(), state.getChangesDirectory()));
+    } catch (DamagedRecordException | NoSuchFileException _) {
+      // The server replaces such a state with a copy of another survivor's.
+      return;
+    }
+    if (storedTid > logTid) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          ("Server %s has stored commits up to TID %s, but its log is intact only up to TID %s."
+                  + " Leave it out of --servers, or run this command without --servers, which keeps"
+                  + " its store's commits. Nothing was changed")
+              .formatted(config.getSelf().id(), storedTid, logTid));
+    }
+    FileChangeLog.discardUnsyncedRecords(state.disk(), state.getChangesDirectory());
   }
 
   /** Installs the committed fork, and returns the directory with the former files. */

@@ -6,7 +6,6 @@ import dev.tidemark.replication.ReplicatedLog;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -22,12 +21,15 @@ public final class ClusterFork {
 
   private ClusterFork() {}
 
-  /** Returns the new cluster's ID, on which the survivors thus agree without a message. */
+  /**
+   * Returns the new cluster's ID, on which the survivors thus agree without a message. It depends
+   * only on the listed addresses, since a survivor that lags may not know another's member ID.
+   */
   public static UUID deriveClusterId(UUID parentId, List<Member> members) {
     String name =
         members.stream()
-            .sorted(Comparator.comparingInt(Member::id))
-            .map(member -> member.id() + " " + member.clientAddress() + " " + member.peerAddress())
+            .map(Member::clientAddress)
+            .sorted()
             .collect(Collectors.joining("\n", parentId + "\n", ""));
     return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
   }

@@ -9,7 +9,11 @@ import java.util.List;
 /**
  * Copies the end of a stopped member's log into a log with other members. Each entry keeps its term
  * and index, so Raft elects the longest of several such logs and replicates it to the others.
- * Former memberships and rejoins become empty barriers. The copy is unverified.
+ * Rejoins become empty barriers. The copy is unverified.
+ *
+ * <p>Each former membership keeps its index, but names the new members. A survivor that missed the
+ * addition of another, and so has a wrong ID or peer address for it, therefore accepts that one's
+ * later membership, and replaces its own when it catches up.
  */
 public final class LogFork {
   /** With 32 MiB each, these hold a minute of a fast cluster's log. */
@@ -47,13 +51,14 @@ public final class LogFork {
     int coveredTerm = Math.toIntExact(Math.max(checkpoint.term(), CommitPoint.FOUNDING_TERM));
     CommitPoint base = findBase(coveredIndex);
     if (base.index() > 0 && base.index() < coveredIndex) {
-      target.resetTo(createPoint(base.index(), base.term()));
+      target.resetTo(createPoint(base.index(), base.term(), base.membersIndex()));
       copyEntries(coveredIndex, coveredIndex);
     }
     LogTail tail = target.getTail();
     // The source may be damaged below the checkpoint, or end before it.
     if (tail.getLastIndex() != coveredIndex || tail.getTerm(coveredIndex) != coveredTerm) {
-      target.resetTo(createPoint(coveredIndex, coveredTerm));
+      long membersIndex = source.getTail().getLatestPoint().membersIndex();
+      target.resetTo(createPoint(coveredIndex, coveredTerm, membersIndex));
     }
     copyEntries(source.getTail().getLastIndex(), source.getTail().getCommitPoint().index());
     target.saveVote(source.getStateFile().getTerm(), StateFile.NO_VOTE);
@@ -72,8 +77,29 @@ public final class LogFork {
     return base;
   }
 
-  private CommitPoint createPoint(long index, int term) {
-    return new CommitPoint(index, term, CommitPoint.FOUNDING_INDEX, members, RejoinNonces.EMPTY);
+  private CommitPoint createPoint(long index, int term, long membersIndex) {
+    long maxMembersIndex = isStandalone() ? CommitPoint.FOUNDING_INDEX : index;
+    return new CommitPoint(
+        index,
+        term,
+        Math.clamp(membersIndex, CommitPoint.FOUNDING_INDEX, maxMembersIndex),
+        members,
+        RejoinNonces.EMPTY);
+  }
+
+  /** A standalone server's log has only its founding membership. */
+  private boolean isStandalone() {
+    return members.size() == 1;
+  }
+
+  private Entry convertEntry(Entry entry) {
+    if (entry.kind() == Entry.Kind.COMMAND) {
+      return entry;
+    }
+    return entry.kind() == Entry.Kind.MEMBERS && !isStandalone()
+        ? new Entry(entry.index(), entry.term(), entry.kind(), MemberCodec.encodeMembers(members))
+        : new Entry(
+            entry.index(), entry.term(), Entry.Kind.BARRIER, RejoinNonces.EMPTY.encodeNonces());
   }
 
   /** Continues the target through {@code lastIndex}, or as far as the source continues it. */
@@ -87,14 +113,7 @@ public final class LogFork {
           return;
         }
         for (Entry entry : batch.entries()) {
-          target.appendEntry(
-              entry.kind() == Entry.Kind.COMMAND
-                  ? entry
-                  : new Entry(
-                      entry.index(),
-                      entry.term(),
-                      Entry.Kind.BARRIER,
-                      RejoinNonces.EMPTY.encodeNonces()));
+          target.appendEntry(convertEntry(entry));
         }
         target.commitThrough(Math.min(commitIndex, batch.getLastIndex()));
         target.awaitDurable();
