@@ -1,3 +1,4 @@
+import errno
 import grp
 import hashlib
 import os
@@ -7,6 +8,7 @@ import stat
 import tempfile
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 import ZODB
@@ -159,11 +161,74 @@ class TestSharedDatabase:
         os.remove(path)
         append_bytes()
         assert read_blob(root["blob"]) == b"first+"
-        with pytest.raises(FileNotFoundError), manager:
+        with manager:
             os.remove(root["blob"].committed())
-            root["blob"].open("a")
-        append_bytes()
+            with root["blob"].open("a") as file:
+                file.write(b"+")
         assert read_blob(root["blob"]) == b"first++"
+
+    @pytest.mark.parametrize("mode", ["a", "r+"])
+    def test_failed_open_leaves_no_partial_working_copy(self, database, monkeypatch, mode):
+        def copy_to_full_disk(source, target):
+            target.write(source.read(2))
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+        manager, root = open_connection(database)
+        with monkeypatch.context() as patches, pytest.raises(OSError, match="No space"):
+            patches.setattr(ZODB.utils, "cp", copy_to_full_disk)
+            root["blob"].open(mode)
+        assert read_blob(root["blob"]) == b"first"
+        root["blob"].open(mode).close()
+        manager.commit()
+        assert read_blob(root["blob"]) == b"first"
+
+    @pytest.mark.parametrize("name", ["blob", "new"])
+    @pytest.mark.parametrize("has_savepoint", [False, True])
+    @pytest.mark.parametrize("mode", [None, "r", "a", "r+"])
+    def test_deleted_uncommitted_file_fails_its_use(self, database, name, has_savepoint, mode):
+        manager, root = open_connection(database)
+        write_blob(root.setdefault(name, Blob()), b"second")
+        root["count"].change(1)
+        if has_savepoint:
+            manager.savepoint()
+        for path in Path(database.storage.temporaryDirectory()).rglob("*"):
+            if path.is_file():
+                path.unlink()
+        with pytest.raises(FileNotFoundError):
+            root[name].open(mode) if mode else manager.commit()
+        manager.abort()
+        assert (read_blob(root["blob"]), root["count"]()) == (b"first", 0)
+
+    def test_damaged_file_is_neither_read_nor_written_back(self, database):
+        manager, root = open_connection(database)
+
+        def truncate_file():
+            path = root["blob"].committed()
+            os.chmod(path, 0o600)
+            os.truncate(path, 2)
+
+        truncate_file()
+        assert read_blob(root["blob"]) == b"first"
+        truncate_file()
+        with root["blob"].open("a") as file:
+            file.write(b"+")
+        manager.commit()
+        assert read_blob(root["blob"]) == b"first+"
+
+    def test_iterated_blob_is_loadable_after_a_pack(self, database):
+        manager, root = open_connection(database)
+        with manager:
+            root["unlinked"] = Blob(CONTENT)
+        storage = database.storage
+        oids = root["blob"]._p_oid, root["unlinked"]._p_oid
+        serials = {oid: storage.getTid(oid) for oid in oids}
+        with closing(storage.iterator()):
+            with manager:
+                write_blob(root["blob"], b"second")
+                del root["unlinked"]
+            database.pack(time.time() + 1)
+            contents = [Path(storage.loadBlob(*key)).read_bytes() for key in serials.items()]
+        assert contents == [b"first", CONTENT]
 
     def test_open_file_outlasts_its_transaction(self, database):
         manager, root = open_connection(database)

@@ -6,7 +6,7 @@ from operator import methodcaller
 
 from ZODB.blob import rename_or_copy_blob
 from ZODB.Connection import Connection
-from ZODB.POSException import POSKeyError
+from ZODB.POSException import POSKeyError, ReadConflictError
 
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.revisions import Revision
@@ -15,9 +15,8 @@ from tidemark_zodb.revisions import Revision
 class ActiveBlobs:
     """The blobs of one connection that hold the path of a file, which the agent may evict.
 
-    ``Blob.open`` copies that file for an append without asking the storage. If it is missing, the
-    blob keeps the empty copy even after an abort, and a retry commits that. So each transaction
-    activates its blobs again, which requests their files.
+    Frameworks read ``_p_blob_committed`` without asking the storage. So each transaction activates
+    its blobs again, which requests their files.
     """
 
     def __init__(self) -> None:
@@ -39,14 +38,18 @@ class ActiveBlobs:
 def load_blob_path(
     pool: ConnectionPool, snapshot: bytes, oid: bytes, revision: Revision | None
 ) -> str:
-    """Return the blob file of ``revision`` of ``oid``, once the agent has all of it."""
-    if revision is not None and revision.blob_oid is not None:
-        request = methodcaller("load_blob", revision.blob_oid, snapshot)
-        while (path := pool.call(request)) == "":
-            pass  # The agent has waited, and is still downloading.
-        if path is not None:
-            return str(path)
-    raise POSKeyError(oid)
+    """Return the blob file of ``revision`` of ``oid``, once the agent has all of it.
+
+    ZODB's copies take ``POSKeyError`` for a record without a file, so expired bytes raise another.
+    """
+    if revision is None or revision.blob_oid is None:
+        raise POSKeyError(oid)
+    request = methodcaller("load_blob", revision.blob_oid, snapshot)
+    while (path := pool.call(request)) == "":
+        pass  # The agent has waited, and is still downloading.
+    if path is None:
+        raise ReadConflictError("A pack has removed the bytes of the blob", oid=oid)
+    return str(path)
 
 
 def consume_file(path: str, temporary_directory: str) -> str:

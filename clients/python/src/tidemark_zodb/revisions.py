@@ -108,6 +108,28 @@ class RevisionReader:
             entry = next(older, None)
         return entry if isinstance(entry, Revision) and entry.serial == serial else None
 
+    def find_including_packed(self, oid: bytes, serial: bytes) -> Revision | None:
+        """Return the revision with ``serial``, also after a pack, or None if there never was one.
+
+        Raise ``ReadConflictError`` if the servers' history no longer tells.
+        """
+        with contextlib.suppress(ReadConflictError):
+            revision = self.find_at(oid, to_tid(serial))
+            if revision is not None and revision.serial == serial:
+                return revision
+        for version in self._iterate_versions(oid):
+            revision = to_revision(version)
+            if revision is not None and revision.serial <= serial:
+                return revision if revision.serial == serial else None
+        return None
+
+    def _iterate_versions(self, oid: bytes) -> Iterator[Version]:
+        """Yield the versions, newest first. Raise ``ReadConflictError`` at the horizon."""
+        tid = MAX_TID
+        while (version := self.load_version(oid, tid))[1]:
+            yield version
+            tid = version[1] - 1
+
     def iterate_history(self, oid: bytes) -> Iterator[Revision | Deletion]:
         """Yield the retained revisions and deletions, newest first."""
         state = self.load_state()
@@ -118,8 +140,8 @@ class RevisionReader:
         self, oid: bytes, state: DatabaseState
     ) -> Iterator[Revision | Deletion]:
         """Raise ``ReadConflictError`` at the horizon. A collected object has no history."""
-        tid, later_serial = MAX_TID, None
-        while (version := self.load_version(oid, tid))[1]:
+        later_serial = None
+        for version in self._iterate_versions(oid):
             start_tid = version[1]
             entry: Revision | Deletion | None = to_revision(version)
             if entry is None:
@@ -131,7 +153,7 @@ class RevisionReader:
                 yield entry
             if entry.serial <= state.pack_serial:
                 return
-            tid, later_serial = start_tid - 1, entry.serial
+            later_serial = entry.serial
 
     def is_collected(self, oid: bytes, tid: int) -> bool:
         stored_bytes, start_tid, _ = self.load_version(oid, tid)

@@ -47,6 +47,7 @@ from tidemark_zodb.scans import prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial
 from tidemark_zodb.snapshots import SnapshotTracker
 from tidemark_zodb.undo import Undo, UndoEntry, list_undo_entries
+from tidemark_zodb.working_copies import check_savepoint_has_no_blob
 from tidemark_zodb.wrapper_checks import (
     PROBE_OID,
     ProbeStored,
@@ -327,12 +328,13 @@ class TidemarkStorage:
 
     def loadBlob(self, oid: bytes, serial: bytes) -> str:
         self._check_blobs_are_wrapped()
+        check_savepoint_has_no_blob(oid)
         revision = None
         if self._reads_snapshots:
             self._active_blobs.add_oid(oid)
             revision = to_revision(self._snapshots.load(oid))
         if revision is None or revision.serial != serial:
-            revision = self._revisions.find_by_serial(oid, serial)
+            revision = self._revisions.find_including_packed(oid, serial)
         return load_blob_path(self._pool, self._require_snapshot(), oid, revision)
 
     def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: object = None) -> IO[bytes]:

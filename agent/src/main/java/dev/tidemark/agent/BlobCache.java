@@ -21,13 +21,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps blobs as read-only files, which workers open by path. A file gets its name only when it is
- * complete and synced. The least recently requested ones are deleted first. Every file can be
- * downloaded again, so the directory may be deleted at any time. Thread-safe.
+ * complete and synced, and is verified before it is served. The least recently requested ones are
+ * deleted first. Every file can be downloaded again, so the directory may be deleted at any time.
+ * Thread-safe.
  */
 public final class BlobCache {
   private static final Logger LOG = LoggerFactory.getLogger(BlobCache.class);
@@ -41,9 +46,7 @@ public final class BlobCache {
   /** What a file counts at least, which bounds their number. */
   private static final long MIN_CHARGE_BYTES = 64 << 10;
 
-  private static final String SUFFIX = ".blob";
-
-  private record Entry(long chargeBytes, Instant requestTime) {}
+  private record Entry(long chargeBytes, Instant requestTime, @Nullable BlobFile file) {}
 
   private final Path directory;
   private final Path partialDirectory;
@@ -52,8 +55,8 @@ public final class BlobCache {
   private final InstantSource clock;
 
   // Guarded by this object's monitor. The entries are in the order of their last requests.
-  private final Map<Path, Entry> entries = new LinkedHashMap<>();
-  private final Map<Path, CompletableFuture<Path>> downloads = new HashMap<>();
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<Path>> downloads = new HashMap<>();
   private long chargedBytes;
 
   private BlobCache(Path directory, long capacityBytes, WorkerAccess access, InstantSource clock) {
@@ -96,93 +99,114 @@ public final class BlobCache {
   private void openDirectory() throws IOException {
     createDirectories();
     deleteAbandonedFiles();
-    for (Path file : listFiles(directory)) {
-      if (file.toString().endsWith(SUFFIX)) {
-        recordRequest(file, Files.size(file));
+    for (Path path : listFiles(directory)) {
+      if (path.toString().endsWith(BlobFile.SUFFIX)) {
+        BlobFile file = new BlobFile(path);
+        recordRequest(file.getBlobName(), Files.size(path), file);
       }
     }
   }
 
   /**
-   * Returns the file {@code name}, and downloads it from {@code content} if it is missing. Requests
-   * for one name share a download. {@code content} is called before this returns, or never.
+   * Returns the file of the blob {@code name}, and downloads it from {@code content} if it is
+   * missing or damaged. Requests for one name share a verification and a download. {@code content}
+   * is called before this returns, or never.
    */
   CompletableFuture<Path> requestFile(String name, long sizeBytes, Supplier<InputStream> content)
       throws IOException {
-    Path file = directory.resolve(name + SUFFIX);
     CompletableFuture<Path> download = new CompletableFuture<>();
+    BlobFile cachedFile;
     synchronized (this) {
-      recordRequest(file, sizeBytes);
-      if (Files.exists(file)) {
-        return CompletableFuture.completedFuture(file);
+      Entry entry = entries.get(name);
+      cachedFile = entry == null ? null : entry.file();
+      recordRequest(name, sizeBytes, cachedFile);
+      if (cachedFile != null && cachedFile.isVerifiedAt(clock.instant())) {
+        return CompletableFuture.completedFuture(cachedFile.getPath());
       }
-      CompletableFuture<Path> running = downloads.putIfAbsent(file, download);
+      CompletableFuture<Path> running = downloads.putIfAbsent(name, download);
       if (running != null) {
         return running;
       }
     }
     try {
       InputStream input = content.get();
-      Thread.ofVirtual().start(() -> runDownload(file, sizeBytes, input, download));
+      Thread.ofVirtual().start(() -> runDownload(name, sizeBytes, cachedFile, input, download));
     } catch (RuntimeException e) {
-      endDownload(file);
+      endDownload(name);
       download.completeExceptionally(e);
     }
     return download;
   }
 
   private void runDownload(
-      Path file, long sizeBytes, InputStream input, CompletableFuture<Path> download) {
+      String name,
+      long sizeBytes,
+      @Nullable BlobFile cachedFile,
+      InputStream input,
+      CompletableFuture<Path> download) {
     try {
+      BlobFile file = cachedFile;
       try (input) {
-        writeFile(file, input);
-        recordRequest(file, sizeBytes);
+        if (file == null || !file.verifyContent(sizeBytes, clock)) {
+          file = writeFile(name, input);
+        }
+        recordRequest(name, sizeBytes, file);
       } catch (IOException e) {
-        throw new UncheckedIOException("Cannot write the blob file " + file + ": " + e, e);
+        throw new UncheckedIOException(
+            "Cannot write the blob file %s%s in %s: %s"
+                .formatted(name, BlobFile.SUFFIX, directory, e),
+            e);
       } finally {
-        endDownload(file);
+        endDownload(name);
       }
-      download.complete(file);
+      download.complete(file.getPath());
     } catch (Throwable e) {
       download.completeExceptionally(e);
     }
   }
 
-  private synchronized void endDownload(Path file) {
-    downloads.remove(file);
+  private synchronized void endDownload(String name) {
+    downloads.remove(name);
   }
 
-  private void writeFile(Path file, InputStream input) throws IOException {
+  private BlobFile writeFile(String name, InputStream input) throws IOException {
     if (!Files.isDirectory(partialDirectory)) {
       createDirectories();
     }
     Path partialFile = Files.createTempFile(partialDirectory, null, null);
     try {
+      Checksum checksum = new CRC32C();
       try (FileChannel output = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
-        input.transferTo(Channels.newOutputStream(output));
+        input.transferTo(new CheckedOutputStream(Channels.newOutputStream(output), checksum));
         output.force(false);
       }
       access.setPermissions(partialFile, "r--", "r--");
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      Path path = directory.resolve(BlobFile.formatFileName(name, checksum));
+      BlobFile file = new BlobFile(Files.move(partialFile, path, StandardCopyOption.ATOMIC_MOVE));
+      file.recordDownload(clock);
+      return file;
     } finally {
       Files.deleteIfExists(partialFile);
     }
   }
 
-  private synchronized void recordRequest(Path file, long sizeBytes) throws IOException {
+  private synchronized void recordRequest(String name, long sizeBytes, @Nullable BlobFile file)
+      throws IOException {
     Instant now = clock.instant();
-    Entry entry = new Entry(Math.max(MIN_CHARGE_BYTES, sizeBytes), now);
-    Entry previous = entries.remove(file);
-    entries.put(file, entry);
+    Entry entry = new Entry(Math.max(MIN_CHARGE_BYTES, sizeBytes), now, file);
+    Entry previous = entries.remove(name);
+    entries.put(name, entry);
     chargedBytes += entry.chargeBytes() - (previous == null ? 0 : previous.chargeBytes());
-    Iterator<Map.Entry<Path, Entry>> oldestFirst = entries.entrySet().iterator();
+    Iterator<Entry> oldestFirst = entries.values().iterator();
     while (chargedBytes > capacityBytes) {
-      Map.Entry<Path, Entry> oldest = oldestFirst.next();
-      if (oldest.getValue().requestTime().plus(MIN_RETENTION).isAfter(now)) {
+      Entry oldest = oldestFirst.next();
+      if (oldest.requestTime().plus(MIN_RETENTION).isAfter(now)) {
         return;
       }
-      Files.deleteIfExists(oldest.getKey());
-      chargedBytes -= oldest.getValue().chargeBytes();
+      if (oldest.file() != null) {
+        Files.deleteIfExists(oldest.file().getPath());
+      }
+      chargedBytes -= oldest.chargeBytes();
       oldestFirst.remove();
     }
   }

@@ -329,22 +329,45 @@ final class WorkerSession implements AutoCloseable {
     }
   }
 
-  /** A blob is immutable, so any snapshot of the same history may supply it. */
+  /** A blob is immutable, so the last snapshot that has it supplies it, even after a pack. */
   private ByteBuffer loadBlob(long oid, @Nullable SnapshotToken token, long floorTid)
       throws InterruptedException {
     awaitTid(floorTid);
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     try (ReadTransaction current = client.beginRead()) {
       checkGeneration(pinned, current.getCacheGeneration());
-      ReadTransaction source =
-          pinned != null && pinned.loadVersion(oid).exists() ? pinned : current;
-      ObjectVersion blob = source.loadVersion(oid);
-      byte[] path =
-          blob.exists()
-              ? blobs.awaitFile(source, blob, MAX_WAIT).map(this::encodePath).orElse(new byte[0])
-              : new byte[0];
-      return createReply(Status.OK, 1 + path.length).put((byte) (blob.exists() ? 1 : 0)).put(path);
+      if (pinned != null && pinned.loadVersion(oid).exists()) {
+        return createBlobReply(oid, pinned);
+      }
+      ObjectVersion blob = current.loadVersion(oid);
+      if (blob.exists() || blob.startTid() == 0) {
+        return createBlobReply(oid, current);
+      }
+      try (ReadTransaction beforeDeletion = beginAtOrBefore(findFirstDeletion(blob, current) - 1)) {
+        checkGeneration(current, beforeDeletion.getCacheGeneration());
+        return createBlobReply(oid, beforeDeletion);
+      }
     }
+  }
+
+  /** Returns the TID at which a collection deleted the first part of {@code deletedBlob}. */
+  private long findFirstDeletion(ObjectVersion deletedBlob, ReadTransaction current) {
+    try (ReadTransaction earlier = beginAtOrBefore(deletedBlob.startTid() - 1)) {
+      long[] chunkOids = earlier.loadVersion(deletedBlob.oid()).referencedOids();
+      return current.describeObjects(chunkOids).stream()
+          .filter(chunk -> !chunk.exists())
+          .mapToLong(ObjectDescription::startTid)
+          .reduce(deletedBlob.startTid(), Math::min);
+    }
+  }
+
+  private ByteBuffer createBlobReply(long oid, ReadTransaction source) throws InterruptedException {
+    ObjectVersion blob = source.loadVersion(oid);
+    byte[] path =
+        blob.exists()
+            ? blobs.awaitFile(source, blob, MAX_WAIT).map(this::encodePath).orElse(new byte[0])
+            : new byte[0];
+    return createReply(Status.OK, 1 + path.length).put((byte) (blob.exists() ? 1 : 0)).put(path);
   }
 
   private byte[] encodePath(Path path) {

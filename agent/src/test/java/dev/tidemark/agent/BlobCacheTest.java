@@ -9,8 +9,10 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +71,36 @@ class BlobCacheTest {
     now = now.plus(Duration.ofDays(8));
     openCache();
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void downloadsADamagedFileAgain() throws IOException {
+    byte[] changed = CONTENT.clone();
+    changed[CONTENT.length / 2] = 1;
+    for (byte[] damaged : List.of(new byte[0], new byte[CONTENT.length + 1], changed)) {
+      BlobCache cache = openCache();
+      replaceContent(requestFile(cache, "first"), damaged);
+      // Where timestamps are coarse, only the expiry reveals a write of the same size.
+      now = now.plusSeconds(damaged.length == CONTENT.length ? 1 : 0);
+      assertThat(Files.readAllBytes(requestFile(cache, "first"))).isEqualTo(CONTENT);
+
+      replaceContent(requestFile(cache, "first"), damaged);
+      assertThat(Files.readAllBytes(requestFile(openCache(), "first"))).isEqualTo(CONTENT);
+    }
+  }
+
+  @Test
+  void servesAnIntactFileOfAnEarlierAgentWithoutADownload() throws IOException {
+    Path file = requestFile(openCache(), "first");
+    InputStream closed = InputStream.nullInputStream();
+    closed.close();
+    assertThat(openCache().requestFile("first", CONTENT.length, () -> closed).join())
+        .isEqualTo(file);
+  }
+
+  private static void replaceContent(Path file, byte[] content) throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Files.write(file, content);
   }
 
   private BlobCache openCache() throws IOException {
