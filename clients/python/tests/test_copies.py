@@ -12,8 +12,9 @@ import pytest
 import ZODB
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
+from persistent.wref import WeakRef
 from test_blobs import CONTENT, read_blob, write_blob
-from ZODB.blob import Blob
+from ZODB.blob import Blob, copyTransactionsFromTo
 from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
@@ -21,7 +22,7 @@ from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
 from tidemark_zodb.scans import PinnedSnapshot
-from tidemark_zodb.transfer import import_file_storage
+from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
 
 def copy_incrementally(source, destination):
@@ -75,6 +76,8 @@ def test_site_moves_over_and_back(deployment, source, tmp_path, imports_first):
             write_blob(connection.root()["home"]["file"], b"changed")
         with pytest.raises(StorageTransactionError, match="commits of its own"):
             storage.tpc_begin(TransactionMetaData(), p64(u64(storage.lastTransaction()) + 1))
+        with pytest.raises(StorageTransactionError, match="commits of its own"):
+            copy_incrementally(source.storage, storage)
         copy_incrementally(storage, source.storage)
         source.close()
         with closing(ZODB.DB(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))) as copy:
@@ -257,3 +260,77 @@ def test_import_and_export_keep_blobs(deployment, source, tmp_path):
     assert transfer("export", "Copy.fs", "--blob-directory", "copy").stdout == "Copied 3 objects\n"
     with closing(ZODB.DB(str(tmp_path / "Copy.fs"), blob_dir=str(tmp_path / "copy"))) as copy:
         assert list_pages(copy) == list_pages(source)
+
+
+def test_copy_does_not_continue_after_a_restore(deployment, source, monkeypatch):
+    """The restore precedes a transaction of two storages, and a part of a split one of a third."""
+    copying, restoring_records, splitting = (
+        TidemarkStorage(deployment.socket_path, timeout=60) for _ in range(3)
+    )
+    copying.copyTransactionsFrom(source.storage)
+    deployment.create_backup()
+    for name in "news", "sport", "weather":
+        add_page(source, name)
+    _, _, news, sport, weather = (each.tid for each in source.storage.iterator())
+
+    def select_transactions(start, stop):
+        transactions = source.storage.iterator(start, stop)
+        return SimpleNamespace(iterator=lambda: transactions, loadBlob=source.storage.loadBlob)
+
+    copyTransactionsFromTo(select_transactions(news, news), restoring_records)
+    commit_stores = restoring.commit_stores
+
+    def restore_after_first_part(*arguments):
+        commit_stores(*arguments)
+        monkeypatch.undo()
+        deployment.restore_backup()
+        deployment.restart_agent()
+
+    def iterate_across_restore():
+        yield from source.storage.iterator(sport, sport)
+        monkeypatch.setattr(restoring, "_MAX_UNSPLIT_OBJECTS", 0)
+        monkeypatch.setattr(restoring, "commit_stores", restore_after_first_part)
+        with pytest.raises(StorageError, match="restored or rolled back"):
+            splitting.copyTransactionsFrom(select_transactions(weather, weather))
+        yield from source.storage.iterator(weather, weather)
+
+    with pytest.raises(StorageError, match="restored or rolled back"):
+        copying.copyTransactionsFrom(
+            SimpleNamespace(iterator=iterate_across_restore, loadBlob=source.storage.loadBlob)
+        )
+    with pytest.raises(StorageError, match="restored or rolled back"):
+        copyTransactionsFromTo(select_transactions(sport, sport), restoring_records)
+    copy_incrementally(source.storage, copying)
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)
+
+
+def test_copy_keeps_unused_oids_and_reports_missing_blob_files(deployment, source, tmp_path):
+    def collect_weak_target(database):
+        manager, root = open_connection(database)
+        with manager:
+            root["target"] = target = PersistentMapping()
+        with manager:
+            root["weak"] = WeakRef(root.pop("target"))
+        database.pack(time.time() + 1)
+        return target._p_oid
+
+    collected_oid = collect_weak_target(source)
+    Path(open_connection(source)[1]["home"]["file"].committed()).unlink()
+    storage = TidemarkStorage(deployment.socket_path)
+    with pytest.raises(StorageError, match="no file for 1 current blobs"):
+        storage.copyTransactionsFrom(source.storage)
+    assert storage.lastTransaction() == source.lastTransaction()
+    assert storage.new_oid() > collected_oid
+    with (
+        open_database(deployment) as database,
+        closing(FileStorage(str(tmp_path / "Copy.fs"), blob_dir=str(tmp_path / "copy"))) as copy,
+    ):
+        collected_oid = collect_weak_target(database)
+        copy.copyTransactionsFrom(storage)
+        assert copy.new_oid() > collected_oid
+        add_page(database, "news")
+        path = str(tmp_path / "Export.fs")
+        export_file_storage(storage, path, str(tmp_path / "export"))
+    with closing(FileStorage(path)) as export:
+        assert all(record.data for each in export.iterator() for record in each)

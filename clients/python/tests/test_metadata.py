@@ -54,3 +54,13 @@ class TestMetadata:
             with pytest.raises(StorageError, match="user, description and extension"):
                 commit_change(database, description="d" * (256 << 10))
             assert database.history(z64) == history
+
+    def test_export_shortens_what_a_file_storage_cannot_hold(self, shared_deployment, tmp_path):
+        path, text = str(tmp_path / "Copy.fs"), "\N{WATER WAVE}" * 17_000
+        with open_database(shared_deployment) as database:
+            commit_change(database, text, text, request=text)
+            export_file_storage(database.storage, path)
+        with closing(ZODB.DB(path)) as copy:
+            (entry,) = copy.history(z64)
+        assert entry["user_name"] == entry["description"] == text[: 65_535 // 4]
+        assert "request" not in entry

@@ -1,20 +1,24 @@
 """Copies one snapshot into a new FileStorage, with its OIDs and serials."""
 
 import contextlib
+import logging
 import os
 import shutil
-from collections.abc import Iterator
 
 from ZODB.BaseStorage import DataRecord
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import Unsupported
-from ZODB.utils import oid_repr, u64, z64
+from ZODB.utils import oid_repr, readable_tid_repr, z64
 
 from tidemark_zodb.blobs import load_blob_path
 from tidemark_zodb.iteration import Transaction, iterate_state
 from tidemark_zodb.pool import Endpoint
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.storage import TidemarkStorage
+
+_MAX_FIELD_BYTES = 65_535
+
+_logger = logging.getLogger(__name__)
 
 
 def export_file_storage(
@@ -35,14 +39,12 @@ def export_file_storage(
             FileStorage(partial_path, create=True, blob_dir=partial_blob_directory)
         ) as target,
     ):
-        for transaction, deleted_oid in _iterate_transactions(snapshot):
+        for transaction in iterate_state(snapshot, z64, " ", snapshot.tid):
+            _shorten_fields(transaction)
             target.tpc_begin(transaction, transaction.tid)
             for record in transaction:
                 _write_record(snapshot, target, transaction, record)
-                record_count += 1
-            if deleted_oid is not None:
-                # A FileStorage issues the OIDs above its highest record.
-                target.restore(deleted_oid, transaction.tid, None, "", None, transaction)
+                record_count += record.data is not None
             target.tpc_vote(transaction)
             target.tpc_finish(transaction)
     if blob_directory and partial_blob_directory:
@@ -55,17 +57,26 @@ def export_file_storage(
     return record_count
 
 
-def _iterate_transactions(snapshot: PinnedSnapshot) -> Iterator[tuple[Transaction, bytes | None]]:
-    """The last one comes with the highest deleted OID, if that is above all others."""
-    previous, highest_oid = None, z64
-    for transaction in iterate_state(snapshot, z64, " ", snapshot.tid):
-        if previous is not None:
-            yield previous, None
-        previous = transaction
-        highest_oid = max(highest_oid, *(record.oid for record in transaction))
-    if previous is not None:
-        versions = snapshot.load_versions(snapshot.scan_oids(u64(highest_oid) + 1))
-        yield previous, max((oid for oid, version in versions if version[1]), default=None)
+def _shorten_fields(transaction: Transaction) -> None:
+    """A commit may record more than a FileStorage can."""
+    for name in "user", "description", "extension_bytes":
+        value = getattr(transaction, name)
+        if len(value) > _MAX_FIELD_BYTES:
+            # A part of a pickle is useless, and a part of a character cannot be decoded.
+            text = (
+                ""
+                if name == "extension_bytes"
+                else value[:_MAX_FIELD_BYTES].decode(errors="ignore")
+            )
+            setattr(transaction, name, text.encode())
+            _logger.warning(
+                "The export has %s of the %s bytes of %s in transaction %s; a FileStorage holds %s",
+                len(text.encode()),
+                len(value),
+                name,
+                readable_tid_repr(transaction.tid),
+                _MAX_FIELD_BYTES,
+            )
 
 
 def _write_record(

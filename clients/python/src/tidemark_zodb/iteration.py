@@ -11,13 +11,14 @@ from ZODB.POSException import ReadConflictError, StorageError
 from ZODB.utils import maxtid, p64, readable_tid_repr, u64, z64
 from zope.interface import implementer
 
+from tidemark_zodb.agent import Commit
 from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.metadata import decode_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
-from tidemark_zodb.state import MARKER_OID
+from tidemark_zodb.state import MARKER_OID, DatabaseState
 
 # The horizon may pass a TID before the servers learn of its pin.
 _HORIZON_MARGIN_MICROSECONDS = 5_000_000
@@ -65,13 +66,13 @@ def open_iterator(
 ) -> Generator[Transaction, None, None]:
     """Yield the transactions from ``start`` to ``stop``, inclusive, that are saved at this call."""
     snapshot = PinnedSnapshot(endpoint)
-    transactions = _iterate_transactions(snapshot, start or z64)
+    transactions = _iterate_transactions(snapshot, start or z64, stop or maxtid)
     revisions = snapshot.revisions
     if not (start or stop) and any(
         revisions.find_at(oid, snapshot.tid) for oid in (MARKER_OID, z64)
     ):
         return _defer_first_transaction(transactions)
-    return _limit_transactions(transactions, stop or maxtid)
+    return transactions
 
 
 def _defer_first_transaction(
@@ -88,15 +89,8 @@ def _defer_first_transaction(
     yield from transactions
 
 
-def _limit_transactions(
-    transactions: Generator[Transaction, None, None], stop: bytes
-) -> Generator[Transaction, None, None]:
-    with contextlib.closing(transactions):
-        yield from itertools.takewhile(lambda transaction: transaction.tid <= stop, transactions)
-
-
 def _iterate_transactions(
-    snapshot: PinnedSnapshot, start: bytes
+    snapshot: PinnedSnapshot, start: bytes, stop: bytes
 ) -> Generator[Transaction, None, None]:
     with contextlib.closing(snapshot):
         last_tid = snapshot.tid
@@ -109,20 +103,34 @@ def _iterate_transactions(
         after_tid = min(last_tid, max(base_tid, to_tid(start) - 1))
         snapshot.move_to(after_tid)
         if base_tid > 0 and start <= to_serial(base_tid):
-            yield from iterate_state(snapshot, start, "p", last_tid)
-        revisions = snapshot.revisions
+            # A reader without a start expects every object that existed at ``stop``. The revisions
+            # of that time are gone, so it gets the oldest retained ones.
+            state_stop = maxtid if start == z64 else stop
+            yield from itertools.takewhile(
+                lambda transaction: transaction.tid <= state_stop,
+                iterate_state(snapshot, start, "p", last_tid),
+            )
+        state = snapshot.revisions.load_state(last_tid)
         for commit in iterate_commits(snapshot.pool, snapshot.token, after_tid, last_tid):
             fields = decode_details(commit.details, commit.tid)
-            if fields.tid < start:
-                continue
-            records = []
-            written = snapshot.find_revisions(commit.oids, commit.tid)
-            for oid, revision in zip(commit.oids, written, strict=True):
-                if revision:
-                    records.append(DataRecord(oid, fields.tid, revision.record, None))
-                elif revisions.find_at(oid, commit.tid - 1):  # Otherwise it is part of a blob.
-                    records.append(DataRecord(oid, fields.tid, None, None))
-            yield Transaction(fields, records)
+            if fields.tid > stop:
+                return
+            if fields.tid >= start:
+                yield Transaction(fields, list(_read_records(snapshot, commit, fields.tid, state)))
+
+
+def _read_records(
+    snapshot: PinnedSnapshot, commit: Commit, serial: bytes, state: DatabaseState
+) -> Iterator[DataRecord]:
+    revisions = snapshot.revisions
+    written = snapshot.find_revisions(commit.oids, commit.tid)
+    for oid, revision in zip(commit.oids, written, strict=True):
+        if revision:
+            yield DataRecord(oid, serial, revision.record, None)
+            continue
+        deletion_tid = revisions.load_version(oid, commit.tid)[1]
+        if deletion_tid and not revisions.is_deleted_blob_part(oid, deletion_tid, state):
+            yield DataRecord(oid, serial, None, None)
 
 
 def _check_start(revisions: RevisionReader, start: bytes) -> None:
@@ -151,20 +159,26 @@ def iterate_state(
 
     A reader that has a ``start`` may hold older revisions, so it also gets the deletions since.
     What was collected up to ``last_tid`` is omitted. A later pack may collect what the snapshot
-    still reaches.
+    still reaches. A FileStorage issues the OIDs above its highest record, so the last transaction
+    has the deletion of the highest OID.
     """
-    state = snapshot.revisions.load_state(snapshot.tid)
+    revisions = snapshot.revisions
+    state = revisions.load_state(snapshot.tid)
     keys = []
+    highest_oid = z64
     for oid, version in snapshot.load_versions(snapshot.scan_oids()):
-        if version[2] <= last_tid and snapshot.revisions.is_collected(oid, last_tid):
+        if version[2] <= last_tid and revisions.is_collected(oid, last_tid):
             continue
         if revision := to_revision(version):
             serial = revision.serial
         elif (deletion_tid := version[1]) and start != z64:
             is_copied = deletion_tid <= state.copy_end_tid
             serial = state.copied_serial if is_copied else to_serial(deletion_tid)
+            if serial >= start and revisions.is_deleted_blob_part(oid, deletion_tid, state):
+                continue
         else:
             continue
+        highest_oid = oid
         if serial >= start:
             keys.append(serial + oid)
     keys.sort()
@@ -174,9 +188,27 @@ def iterate_state(
         for _, (oid, version) in zip(group, versions, strict=False):
             revision, start_tid = to_revision(version), version[1]
             records.append(DataRecord(oid, serial, revision.record if revision else None, None))
-        fields = snapshot.revisions.find_transaction(serial, start_tid)
+        if serial == keys[-1][:8] and (
+            deleted_oid := _find_highest_deletion(snapshot, highest_oid, last_tid, state)
+        ):
+            records.append(DataRecord(deleted_oid, serial, None, None))
+        fields = revisions.find_transaction(serial, start_tid)
         fields.status = status
         yield Transaction(fields, records)
+
+
+def _find_highest_deletion(
+    snapshot: PinnedSnapshot, after_oid: bytes, last_tid: int, state: DatabaseState
+) -> bytes | None:
+    """Return the highest OID of a record, if it is deleted and no later commit has created it."""
+    revisions = snapshot.revisions
+    for oid in reversed(list(snapshot.scan_oids(u64(after_oid) + 1))):
+        stored_bytes, start_tid, _ = revisions.load_version(oid, last_tid)
+        if stored_bytes is not None:
+            return None
+        if start_tid and not revisions.is_deleted_blob_part(oid, start_tid, state):
+            return oid if revisions.load_version(oid, snapshot.tid)[1] else None
+    return None
 
 
 class CurrentRecords:

@@ -30,7 +30,7 @@ _BLOB_MAGIC = _MAGIC + b"\xff" * 8
 # PROTO, and MARK or GLOBAL in the protocols of Python 2.
 _PICKLE_START = re.compile(rb"\x80[\x02-\x05]|\(|c[\w.-]+\n[\w.]+\n")
 
-# What parsing raises for bytes that are not a pickle. Other exceptions come from signal handlers.
+# What parsing raises for bytes that are not a pickle. A signal handler may raise them too.
 PARSE_ERRORS = (
     UnpicklingError,
     AssertionError,
@@ -87,6 +87,24 @@ def starts_like_pickle(record: bytes) -> bool:
     return _PICKLE_START.match(record) is not None
 
 
+def parse_references(
+    parse: Callable[[bytes], list[bytes]], pickles: bytes
+) -> list[bytes] | Exception:
+    """Return the result of ``parse``, or its error if a second call fails too.
+
+    An error that does not repeat is a signal handler's, and propagates.
+    """
+    try:
+        return parse(pickles)
+    except PARSE_ERRORS as first_error:
+        try:
+            parse(pickles)
+        except PARSE_ERRORS as second_error:
+            if type(second_error) is type(first_error):
+                return first_error
+        raise
+
+
 def find_references(pickles: bytes) -> list[bytes] | None:
     """Return the strong references within the database, or None if ``pickles`` cannot be parsed.
 
@@ -94,9 +112,8 @@ def find_references(pickles: bytes) -> list[bytes] | None:
     """
     if not starts_like_pickle(pickles):
         return None
-    try:
-        oids: list[bytes] = list(dict.fromkeys(referencesf(pickles)))
-    except PARSE_ERRORS:
+    oids = parse_references(lambda data: list(dict.fromkeys(referencesf(data))), pickles)
+    if isinstance(oids, Exception):
         return None
     return oids if all(len(oid) == 8 for oid in oids) else None
 

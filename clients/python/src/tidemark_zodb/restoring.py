@@ -1,6 +1,8 @@
 """Commits transactions that another storage has saved, under their own serials."""
 
 import contextlib
+import copy
+import itertools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -10,13 +12,13 @@ from ZODB.interfaces import IStorageIteration
 from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
 from ZODB.utils import oid_repr, p64, readable_tid_repr, u64, z64
 
-from tidemark_zodb.agent import Write
+from tidemark_zodb.agent import MAX_CLAIMED_OID, Write
 from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.metadata import CommitDetails, encode_copied_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.records import RecordTransform
+from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID
@@ -62,27 +64,52 @@ def reserve_blob_oids(pool: ConnectionPool) -> bytes:
     return first_blob_oid
 
 
+def _check_is_copying(state: DatabaseState) -> None:
+    if not state.is_copying:
+        raise StorageTransactionError(
+            "The database has commits of its own, after which the server assigns transaction"
+            " IDs; copy into a new database"
+        )
+
+
+def _check_position(state: DatabaseState, previous_serial: bytes) -> None:
+    if state.copied_serial < previous_serial:
+        raise StorageTransactionError(
+            "The database was restored or rolled back, and lacks the copied transaction"
+            f" {readable_tid_repr(previous_serial)}; continue incrementally from lastTransaction()"
+        )
+
+
 class CopiedCommit(PendingCommit):
     """Overwrites the current revisions, and advances the copy's serial in the same commit.
 
     A transaction above the limits of a commit is saved in parts, between which the import marker
     keeps the database out of service. All but the last part are saved by the vote.
+
+    ``previous_serial`` is the last transaction that the caller knows the database to have.
     """
 
     def __init__(
-        self, pool: ConnectionPool, transaction: TransactionMetaData, serial: bytes, status: str
+        self,
+        pool: ConnectionPool,
+        transaction: TransactionMetaData,
+        serial: bytes,
+        status: str,
+        previous_serial: bytes,
     ) -> None:
         super().__init__(pool)
+        self._previous_serial = previous_serial
         self.serial = serial
         self._copied_details = encode_copied_details(transaction, serial, status)
         self.allows_dangling_references = self.overwrites = True
         self._state, unfinished_serial = load_copy_state(RevisionReader(pool))
-        self._is_resumed = unfinished_serial is not None
+        self._is_resumed = False
         if unfinished_serial not in (None, serial):
             raise StorageError(
                 f"The copy of transaction {readable_tid_repr(unfinished_serial)} is unfinished;"
                 " continue with that one"
             )
+        _check_position(self._state, previous_serial)
         if not self._state.is_copying and not has_objects(pool.endpoint):
             self._state = start_copy(pool)
         self._check_state(self._state)
@@ -96,6 +123,7 @@ class CopiedCommit(PendingCommit):
         details = self._copied_details
         if size_bytes > _MAX_UNSPLIT_BYTES or len(self.stores) > _MAX_UNSPLIT_OBJECTS:
             details = details._replace(label=IMPORT_LABEL)
+            builder = self._bind_to_history(builder)
             self._commit_leading_parts(builder, details)
         else:
             self._find_read_tids()
@@ -103,11 +131,8 @@ class CopiedCommit(PendingCommit):
         super().vote(builder, details, may_merge_later)
 
     def _check_state(self, state: DatabaseState) -> None:
-        if not state.is_copying:
-            raise StorageTransactionError(
-                "The database has commits of its own, after which the server assigns transaction"
-                " IDs; copy into a new database"
-            )
+        _check_position(state, self._previous_serial)
+        _check_is_copying(state)
         if self.serial <= state.copied_serial:
             raise StorageTransactionError(
                 f"Transaction {readable_tid_repr(self.serial)} does not follow the last copied one,"
@@ -145,6 +170,16 @@ class CopiedCommit(PendingCommit):
                 del self.stores[oid]  # The servers refuse a second deletion.
             elif is_deleted:
                 self.undone_tids.add(start_tid)  # The source has undone that deletion.
+
+    def _bind_to_history(self, builder: WriteBuilder) -> WriteBuilder:
+        """Return a builder whose votes fail after a restore, which may have removed some parts."""
+        with contextlib.closing(PinnedSnapshot(self._pool.endpoint)) as snapshot:
+            state, unfinished_serial = load_copy_state(snapshot.revisions)
+            self._check_state(state)
+            self._is_resumed = unfinished_serial is not None
+            bound_builder = copy.copy(builder)
+            bound_builder.snapshot = snapshot.token
+            return bound_builder
 
     def _commit_leading_parts(self, builder: WriteBuilder, details: CommitDetails) -> None:
         """Leave this commit with the end of the marker, and the new state."""
@@ -194,27 +229,58 @@ def start_copy(pool: ConnectionPool) -> DatabaseState:
 
 
 def copy_transactions(
-    source: IStorageIteration, pool: ConnectionPool, transform: RecordTransform
+    source: IStorageIteration,
+    pool: ConnectionPool,
+    transform: RecordTransform,
+    previous_serial: bytes,
 ) -> None:
     """Commit each transaction of the storage ``source``, with its blobs."""
     state, unfinished_serial = load_copy_state(RevisionReader(pool))
+    _check_position(state, previous_serial)
     if state.copied_serial == z64 and unfinished_serial is None and not has_objects(pool.endpoint):
         # Only a new database accepts a distant OID, and the blobs' OIDs must lie above them all.
-        with _open_transactions(source) as transactions:
-            oids = (record.oid for transaction in transactions for record in transaction)
-            highest_oid = u64(max(oids, default=z64))
+        highest_oid = u64(_find_highest_oid(source, transform))
         pool.call(lambda connection: connection.claim_oids(highest_oid))
+    else:
+        # After an ordinary commit, an incremental source may yield nothing that could be refused.
+        _check_is_copying(state)
     builder = WriteBuilder(pool, transform=transform)
+    oids_without_file = set()
     with _open_transactions(source) as transactions:
         for transaction in transactions:
-            commit = CopiedCommit(pool, transaction, transaction.tid, transaction.status)
+            commit = CopiedCommit(
+                pool, transaction, transaction.tid, transaction.status, previous_serial
+            )
             for record in transaction:
                 blob_path = None
+                oids_without_file.discard(record.oid)
                 if record.data and is_blob_record(transform.untransform(record.data)):
-                    with contextlib.suppress(POSKeyError):  # A pack may have removed the file.
+                    try:
                         blob_path = source.loadBlob(record.oid, record.tid)
+                    except POSKeyError:  # A pack may have removed the file of a replaced revision.
+                        oids_without_file.add(record.oid)
                 commit.add_store(record.oid, Store(z64, record.data, blob_path=blob_path))
             commit_stores(commit, builder, CommitDetails())
+            previous_serial = transaction.tid
+    if oids_without_file:
+        raise StorageError(
+            f"All transactions are copied, but the source has no file for {len(oids_without_file)}"
+            f" current blobs, such as {oid_repr(min(oids_without_file))}. If it was packed during"
+            " the copy, continue incrementally; otherwise check its blob directory"
+        )
+
+
+def _find_highest_oid(source: IStorageIteration, transform: RecordTransform) -> bytes:
+    """It includes the targets of weak references, which a pack of ``source`` may have deleted."""
+    highest_oid: bytes = z64
+    with _open_transactions(source) as transactions:
+        for record in itertools.chain.from_iterable(transactions):
+            pickles = transform.untransform(record.data) if record.data else b""
+            is_parsable = find_references(pickles) is not None
+            targets = find_weak_references(pickles) if is_parsable else []
+            claimable_oids = (target for target in targets if target <= MAX_CLAIMED_OID)
+            highest_oid = max(highest_oid, record.oid, *claimable_oids)
+    return highest_oid
 
 
 @contextlib.contextmanager

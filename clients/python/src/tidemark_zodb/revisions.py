@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from ZODB.BaseStorage import TransactionRecord
 from ZODB.POSException import POSKeyError, ReadConflictError
-from ZODB.utils import p64, u64
+from ZODB.utils import p64, u64, z64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
 from tidemark_zodb.metadata import CommitDetails, decode_details
@@ -160,6 +160,15 @@ class RevisionReader:
         return (
             stored_bytes is None and start_tid > 0 and self.find_commit(start_tid).is_collection()
         )
+
+    def is_deleted_blob_part(self, oid: bytes, deletion_tid: int, state: DatabaseState) -> bool:
+        """Return whether the deleted object is known to have held a blob's bytes, not a record."""
+        if z64 < state.first_blob_oid <= oid and deletion_tid <= state.copy_end_tid:
+            return True
+        with contextlib.suppress(ReadConflictError):
+            # The agent reports an existing part as an object that never exists at any TID.
+            return self.load_version(oid, deletion_tid - 1) == (None, 0, MAX_TID)
+        return False
 
     def find_transaction(self, serial: bytes, start_tid: int) -> TransactionRecord:
         """Return the transaction of a revision. Its fields are empty unless they are retained."""

@@ -2,25 +2,48 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from operator import methodcaller
+from typing import TypeVar
 
 from ZODB.utils import u64
 
-from tidemark_zodb.agent import Version, get_snapshot_tid, move_snapshot
+from tidemark_zodb.agent import AgentConnection, Version, get_snapshot_tid, move_snapshot
 from tidemark_zodb.errors import UnavailableError
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.revisions import Revision, RevisionReader
 from tidemark_zodb.serials import MAX_TID
+from tidemark_zodb.state import MARKER_OID
 
 _PREFETCH_OBJECTS = 4096
+
+_Result = TypeVar("_Result")
+
+
+class _SnapshotPool(ConnectionPool):
+    """Shows each new connection the token that was issued, if the snapshot has moved below it.
+
+    Only a TID that the cluster has issued tells a later agent that the history continues.
+    """
+
+    issued_token: bytes | None = None
+    _last_connection: AgentConnection | None = None
+
+    def _run_request(self, request: Callable[[AgentConnection], _Result]) -> _Result:
+        def run_in_history(connection: AgentConnection) -> _Result:
+            if connection is not self._last_connection and self.issued_token is not None:
+                connection.load(MARKER_OID, self.issued_token)
+                self._last_connection = connection
+            return request(connection)
+
+        return super()._run_request(run_in_history)
 
 
 class PinnedSnapshot:
     """The latest snapshot, on a connection of its own that pins it until ``close``."""
 
     def __init__(self, endpoint: Endpoint) -> None:
-        self.pool = ConnectionPool(endpoint)
+        self.pool = _SnapshotPool(endpoint)
         self.token, _ = self.pool.call(lambda connection: connection.begin(latest=True))
 
     @property
@@ -33,6 +56,7 @@ class PinnedSnapshot:
 
     def move_to(self, tid: int) -> None:
         """Pin ``tid`` instead, from the next request on."""
+        self.pool.issued_token = self.pool.issued_token or self.token
         self.token = move_snapshot(self.token, tid)
 
     def scan_oids(self, first_oid: int = 0) -> Iterator[bytes]:

@@ -111,6 +111,9 @@ class TidemarkStorage:
         self._bypassed_blob_wrapper: object = None
         self._active_blobs = ActiveBlobs()
         self._current_records = CurrentRecords()
+        self._has_opened_iterator = False
+        # The last copied transaction that this storage has reported. A copy continues after it.
+        self._copied_serial: bytes = z64
         # The server orders concurrent commits, so there is no commit lock to be left held.
         self._commits: weakref.WeakKeyDictionary[TransactionMetaData, PendingCommit] = (
             weakref.WeakKeyDictionary()
@@ -300,6 +303,7 @@ class TidemarkStorage:
         check_snapshots_are_exposed(self._wrapping.wrapper)
         revisions = RevisionReader(self._pool)
         state, _ = load_copy_state(revisions)
+        self._copied_serial = state.copied_serial
         if state.is_copying:
             return state.copied_serial
         if (
@@ -313,6 +317,7 @@ class TidemarkStorage:
         self, start: bytes | None = None, stop: bytes | None = None
     ) -> Generator[Transaction, None, None]:
         """Yield the oldest retained state, grouped by serial, and then each later transaction."""
+        self._has_opened_iterator = True
         return open_iterator(self._pool.endpoint, start, stop)
 
     def record_iternext(
@@ -334,7 +339,13 @@ class TidemarkStorage:
             self._active_blobs.add_oid(oid)
             revision = to_revision(self._snapshots.load(oid))
         if revision is None or revision.serial != serial:
-            revision = self._revisions.find_including_packed(oid, serial)
+            revisions = self._revisions
+            # A copy takes POSKeyError for a record without a file, so a pack must not cause it.
+            revision = (
+                revisions.find_including_packed(oid, serial)
+                if self._has_opened_iterator
+                else revisions.find_by_serial(oid, serial)
+            )
         return load_blob_path(self._pool, self._require_snapshot(), oid, revision)
 
     def openCommittedBlobFile(self, oid: bytes, serial: bytes, blob: object = None) -> IO[bytes]:
@@ -378,7 +389,7 @@ class TidemarkStorage:
         self._commits[transaction] = (
             PendingCommit(self._pool)
             if tid is None
-            else CopiedCommit(self._pool, transaction, tid, status)
+            else CopiedCommit(self._pool, transaction, tid, status, self._copied_serial)
         )
 
     def store(
@@ -435,7 +446,7 @@ class TidemarkStorage:
 
     def copyTransactionsFrom(self, other: interfaces.IStorageIteration) -> None:
         self._check_writable()
-        copy_transactions(other, self._pool, self._wrapping.stored)
+        copy_transactions(other, self._pool, self._wrapping.stored, self._copied_serial)
 
     def _check_is_copied(self, transaction: TransactionMetaData) -> None:
         self._check_writable()
@@ -491,7 +502,9 @@ class TidemarkStorage:
             self._snapshots.record_commit(tid, commit.merged_oids, commit.late_merged_oids)
         del self._commits[transaction]
         commit.delete_temporary_files()
-        serial = commit.serial if isinstance(commit, CopiedCommit) else to_serial(tid)
+        serial = to_serial(tid)
+        if isinstance(commit, CopiedCommit):
+            serial = self._copied_serial = commit.serial
         func(serial)
         return serial
 

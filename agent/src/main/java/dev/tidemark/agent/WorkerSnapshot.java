@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSnapshot implements AutoCloseable {
   private record Pin(SnapshotToken token, ReadTransaction transaction) {}
 
+  private record Continuation(SnapshotToken token, long generation) {}
+
   private final TidemarkClient client;
   private final RecentChanges recentChanges;
   private final long agentId;
   private @Nullable Pin pin;
+
+  /** The last token of an earlier agent that this history is known to contain. */
+  private @Nullable Continuation continuation;
 
   WorkerSnapshot(TidemarkClient client, RecentChanges recentChanges, long agentId) {
     this.client = client;
@@ -56,14 +61,17 @@ final class WorkerSnapshot implements AutoCloseable {
             .toArray();
   }
 
-  /** Pins {@code token}, which another connection or an earlier agent may have issued. */
+  /**
+   * Pins {@code token}, which another connection or an earlier agent may have issued. The worker
+   * may lower the TID of a token that it has used on this connection.
+   */
   ReadTransaction resume(SnapshotToken token) {
     if (pin == null || !pin.token().equals(token)) {
       close();
       try (ReadTransaction current = beginAfter(token)) {
         checkContinuation(token, current);
       }
-      ReadTransaction transaction = client.beginAt(token.tid());
+      ReadTransaction transaction = client.beginAt(client.findEquivalentTid(token.tid()));
       try {
         checkContinuation(token, transaction);
       } catch (UnavailableException e) {
@@ -87,9 +95,21 @@ final class WorkerSnapshot implements AutoCloseable {
   void checkContinuation(SnapshotToken token, ReadTransaction transaction) {
     // No generation tells whether a standalone server was rolled back between two agents.
     if (!token.isContinuedBy(createToken(transaction))
-        || (token.agentId() != agentId && !client.containsTid(token.tid()))) {
+        || (token.agentId() != agentId
+            && !containsToken(token, transaction.getCacheGeneration()))) {
       throw createEndedHistoryError(token.tid());
     }
+  }
+
+  private boolean containsToken(SnapshotToken token, long generation) {
+    if (continuation != null
+        && continuation.generation() == generation
+        && continuation.token().hasSameGeneration(token)
+        && continuation.token().tid() >= token.tid()) {
+      return true;
+    }
+    continuation = client.containsTid(token.tid()) ? new Continuation(token, generation) : null;
+    return continuation != null;
   }
 
   static UnavailableException createEndedHistoryError(long snapshotTid) {
