@@ -122,10 +122,6 @@ final class UndoCommand implements Callable<Integer> {
   private LongStream selectTids(TidemarkClient client, CommitFilter filter) {
     CommitHistory history = client.getHistory();
     long maxTid = until == null ? client.getLastTid() : history.findTidAt(until.toInstant());
-    if (since == null) {
-      // This throws if damage has shortened the server's change log, which would hide commits.
-      var _ = history.listCommits(history.getHorizonTid(), maxTid, CommitFilter.ALL).findFirst();
-    }
     Stream<CommitSummary> commits =
         since == null
             ? history.listLatestCommits(maxTid, filter)

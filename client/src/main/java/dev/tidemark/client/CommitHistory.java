@@ -23,7 +23,8 @@ public interface CommitHistory {
 
   /**
    * Returns the commits that {@code filter} selects, newest first. The stream starts with the
-   * latest one, and ends where the change log does.
+   * latest one, and ends where the change log has expired. If every server has lost unexpired
+   * records above the horizon, it throws {@link SnapshotTooOldException} there.
    */
   Stream<CommitSummary> listLatestCommits(CommitFilter filter);
 

@@ -82,6 +82,15 @@ public interface ChangeLog extends ChangeAppender, AutoCloseable {
   }
 
   /**
+   * Answers {@code request} from the other server whose log reaches back furthest, or from the
+   * first that has the whole range. Returns null without peers. It throws as {@link #readFromPeers}
+   * does.
+   */
+  default Message.@Nullable CommitList listCommitsOnPeers(Message.ListCommits request) {
+    return null;
+  }
+
+  /**
    * Passes the commits in {@code (afterTid, maxTid]} to {@code visitor} in TID order, until it
    * returns false.
    *

@@ -2,7 +2,9 @@ package dev.tidemark.storage;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
+import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.ListCommits;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ public abstract class ForwardingChangeLog implements ChangeLog {
   @Override
   public @Nullable CommitRecord findRecordOnPeers(long tid) {
     return changeLog.findRecordOnPeers(tid);
+  }
+
+  @Override
+  public @Nullable CommitList listCommitsOnPeers(ListCommits request) {
+    return changeLog.listCommitsOnPeers(request);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
+import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.WriteSet;
@@ -88,7 +89,7 @@ final class BlockingHistory implements CommitHistory {
     Limits.checkOid(oid);
     SnapshotPoint latest = Futures.await(core.chooseLatestSnapshot());
     return Stream.iterate(
-            findVersion(latest.generation(), oid, latest.tid()),
+            loadVersion(latest.generation(), oid, latest.tid()),
             Optional::isPresent,
             later -> findVersion(latest.generation(), oid, later.orElseThrow().startTid() - 1))
         .map(Optional::orElseThrow)
@@ -116,12 +117,16 @@ final class BlockingHistory implements CommitHistory {
     }
     CommitReader reader = new CommitReader(core, latest.generation());
     long timeTid = time.isBefore(Instant.EPOCH) ? 0 : Tids.fromInstant(time);
-    long floorTid = reader.fetchPage(latest.tid(), latest.tid(), 1, CommitFilter.ALL).floorTid();
+    long floorTid = reader.fetchExpiredTid(latest.tid());
     long lowTid = Math.max(timeTid, floorTid);
     for (long highTid = latest.tid(); lowTid < highTid; ) {
       long middleTid = lowTid + (highTid - lowTid) / 2;
-      List<LoggedCommit> next = reader.fetchPage(middleTid, highTid, 1, CommitFilter.ALL).commits();
-      if (!next.isEmpty() && !describeCommit(next.getFirst()).time().isAfter(time)) {
+      CommitList page = reader.fetchPage(middleTid, highTid, 1, CommitFilter.ALL);
+      List<LoggedCommit> next = page.commits();
+      if (page.floorTid() > middleTid) {
+        floorTid = page.floorTid();
+        lowTid = floorTid;
+      } else if (!next.isEmpty() && !describeCommit(next.getFirst()).time().isAfter(time)) {
         lowTid = next.getFirst().getTid();
       } else {
         highTid = middleTid;
@@ -135,12 +140,19 @@ final class BlockingHistory implements CommitHistory {
 
   /** Returns nothing before the object's creation, and below the horizon. */
   private Optional<ObjectVersion> findVersion(Generation generation, long oid, long tid) {
-    try (ReadTransaction snapshot = beginPastRead(core, generation, tid)) {
-      return Optional.of(snapshot.loadVersions(oid).getFirst())
-          .filter(version -> version.startTid() > 0);
+    try {
+      return loadVersion(generation, oid, tid);
     } catch (SnapshotTooOldException _) {
       generation.checkCurrent();
       return Optional.empty();
+    }
+  }
+
+  /** Returns nothing before the object's creation. */
+  private Optional<ObjectVersion> loadVersion(Generation generation, long oid, long tid) {
+    try (ReadTransaction snapshot = beginPastRead(core, generation, tid)) {
+      return Optional.of(snapshot.loadVersions(oid).getFirst())
+          .filter(version -> version.startTid() > 0);
     }
   }
 

@@ -22,7 +22,8 @@ record CommitReader(ClientCore core, Generation generation) {
   private static final int MAX_WINDOW_BYTES = 16 << 20;
 
   /** The commits after {@code afterTid} are read; {@code widthMicros} sizes the next window. */
-  private record Window(long afterTid, long widthMicros, Collection<LoggedCommit> newestFirst) {}
+  private record Window(
+      long afterTid, long floorTid, long widthMicros, Collection<LoggedCommit> newestFirst) {}
 
   CommitList fetchPage(long afterTid, long maxTid, int maxCount, CommitFilter filter) {
     return Futures.await(
@@ -41,15 +42,15 @@ record CommitReader(ClientCore core, Generation generation) {
         .flatMap(page -> page.orElseThrow().commits().stream());
   }
 
-  /** The log is read only forward, so this reads ever earlier windows of it. */
+  /**
+   * The log is read only forward, so this reads ever earlier windows of it. The stream throws after
+   * its last commit if every server has lost earlier ones that have not expired.
+   */
   Stream<LoggedCommit> streamBackward(long maxTid, CommitFilter filter) {
     return Stream.iterate(
-            Optional.of(new Window(maxTid, FIRST_WINDOW_MICROS, List.of())),
+            Optional.of(new Window(maxTid, 0, FIRST_WINDOW_MICROS, List.of())),
             Optional::isPresent,
-            window ->
-                window
-                    .filter(later -> later.afterTid() > 0)
-                    .map(later -> readWindowBefore(later, filter)))
+            window -> window.flatMap(later -> findWindowBefore(later, filter)))
         .flatMap(window -> window.orElseThrow().newestFirst().stream());
   }
 
@@ -61,6 +62,27 @@ record CommitReader(ClientCore core, Generation generation) {
               .formatted(afterTid, page.floorTid()));
     }
     return page;
+  }
+
+  /** Returns the TID up to which commits have expired. A loss on every server does not raise it. */
+  long fetchExpiredTid(long lastTid) {
+    return fetchPage(lastTid, lastTid, 1, CommitFilter.ALL).floorTid();
+  }
+
+  private Optional<Window> findWindowBefore(Window later, CommitFilter filter) {
+    long floorTid = later.floorTid();
+    if (later.afterTid() > floorTid) {
+      return Optional.of(readWindowBefore(later, filter));
+    }
+    // Below the horizon, a gap may also come from an increase of changes.exact_retention.
+    if (floorTid > 0
+        && floorTid > fetchExpiredTid(floorTid)
+        && floorTid > Futures.await(core.trimHistory(0))) {
+      throw new SnapshotTooOldException(
+          "The list is incomplete: every server has lost the commit records up to TID %s, which have not expired"
+              .formatted(floorTid));
+    }
+    return Optional.empty();
   }
 
   private Window readWindowBefore(Window later, CommitFilter filter) {
@@ -81,11 +103,10 @@ record CommitReader(ClientCore core, Generation generation) {
         sizeBytes -= dropped.getSizeBytes();
         afterTid = dropped.getTid();
       }
-      floorTid = page.floorTid();
+      floorTid = Math.max(floorTid, page.floorTid());
       readTid = page.lastTid();
     }
     int growthFactor = newestFirst.size() < MIN_WINDOW_COUNT ? WINDOW_GROWTH_FACTOR : 1;
-    return new Window(
-        afterTid <= floorTid ? 0 : afterTid, growthFactor * (maxTid - afterTid), newestFirst);
+    return new Window(afterTid, floorTid, growthFactor * (maxTid - afterTid), newestFirst);
   }
 }

@@ -69,6 +69,9 @@ public final class ChangesCommand implements Callable<Integer> {
   /** The commits up to it are listed or precede {@link #since}; -1 until the start is found. */
   private long listedTid = -1;
 
+  /** The list may omit the commits up to it, because no server has them. */
+  private long acceptedFloorTid;
+
   @Override
   public Integer call() {
     CommitFilter filter = filterOptions.createFilter(oids);
@@ -78,7 +81,16 @@ public final class ChangesCommand implements Callable<Integer> {
       long sinceTid =
           since == null ? 0 : cluster.getClient().findEquivalentTid(convertToTid(since, lastTid));
       long maxTid = until == null ? lastTid : findUntilTid(cluster, until);
-      cluster.callAnyServer(server -> listCommits(server, filter, sinceTid, maxTid));
+      try {
+        cluster.callAnyServer(server -> listCommits(server, filter, sinceTid, maxTid));
+      } catch (ControlException failure) {
+        if (since != null || failure.getCode() != ErrorCode.CHANGES_EXPIRED) {
+          throw failure;
+        }
+        // Below the horizon, a gap may also come from an increase of changes.exact_retention.
+        acceptedFloorTid = cluster.getClient().getHistory().getHorizonTid();
+        cluster.callAnyServer(server -> listCommits(server, filter, sinceTid, maxTid));
+      }
     } catch (ControlException failure) {
       if (failure.getCode() != ErrorCode.CHANGES_EXPIRED
           && failure.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
@@ -96,10 +108,9 @@ public final class ChangesCommand implements Callable<Integer> {
     }
     while (listedTid < lastTid) {
       Page page = CommitListing.fetchPage(server, listedTid, lastTid, Integer.MAX_VALUE, filter);
-      if (listedTid >= 0
-          && page.floorTid() > listedTid
-          && (since != null || listedTid >= page.expiredTid())) {
-        throw createExpiredException(page, listedTid);
+      long requiredTid = since == null ? Math.max(listedTid, page.expiredTid()) : listedTid;
+      if (page.floorTid() > Math.max(requiredTid, acceptedFloorTid)) {
+        throw createExpiredException(page, requiredTid);
       }
       page.commits().forEach(this::printCommit);
       listedTid = page.lastTid();
@@ -163,9 +174,11 @@ public final class ChangesCommand implements Callable<Integer> {
   private ControlException createExpiredException(Page page, long afterTid) {
     return new ControlException(
         afterTid < page.expiredTid() ? ErrorCode.SNAPSHOT_TOO_OLD : ErrorCode.CHANGES_EXPIRED,
-        "--since: the change log does not reach back to "
-            + (since == null ? "TID " + afterTid : since)
-            + ". It covers changes.exact_retention, and nothing before a restore");
+        since == null
+            ? "The commit records up to %s are lost. List the later ones with --since"
+                .formatted(Tids.toInstant(page.floorTid()))
+            : "--since: the change log does not reach back to %s. It covers changes.exact_retention, and nothing before a restore"
+                .formatted(since));
   }
 
   private void printCommit(CommitListing.Commit listed) {

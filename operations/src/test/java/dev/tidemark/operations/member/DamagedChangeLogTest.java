@@ -5,21 +5,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.client.Change;
+import dev.tidemark.client.CommitHistory;
+import dev.tidemark.client.CommitSummary;
+import dev.tidemark.client.MapHandle;
+import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.operations.inspect.ChangesCommand;
+import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
+import dev.tidemark.tree.TreeEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -122,6 +137,68 @@ class DamagedChangeLogTest {
 
       assertThat(isContained.join()).isFalse();
     }
+  }
+
+  /**
+   * Each read equals its result on the intact cluster, and throws once no server has the records.
+   */
+  @Test
+  void historyReadsNeverTakeDamageForExpiry() throws IOException {
+    try (LocalCluster cluster = TestCluster.configure(directory).create().start();
+        TidemarkClient client = connectWithLongTimeout(cluster)) {
+      byte[] key = {1};
+      MapHandle map = client.run(writer -> writer.createMap(4096));
+      List<Long> tids = new ArrayList<>();
+      for (int count = 0; count < 3; count++) {
+        Transaction writer = client.begin().setLabel("edit").store(0, new byte[count]);
+        writer.openMap(map, NodeCache.NONE).put(TreeEntry.ofCounter(key, count));
+        tids.add(writer.commit());
+      }
+      CommitHistory history = client.getHistory();
+      CommitFilter filter = CommitFilter.ALL.withLabel("edit");
+      Instant time = client.findCommit(tids.get(1)).orElseThrow().time();
+      Map<String, Supplier<Object>> reads =
+          Map.of(
+              "listCommits",
+              () ->
+                  history
+                      .listCommits(0, tids.getLast(), filter)
+                      .map(CommitSummary::getTid)
+                      .toList(),
+              "listLatestCommits",
+              () -> history.listLatestCommits(filter).map(CommitSummary::getTid).toList(),
+              "listRevisions of a key",
+              () -> history.listRevisions(map, key).count(),
+              "findTidAt",
+              () -> history.findTidAt(time),
+              "changesSince",
+              () -> client.changesSince(tids.getFirst()).map(Change::tid).toList(),
+              "undoCommits",
+              () -> {
+                try (Transaction undo = client.begin()) {
+                  return undo.undoCommits(tids.getLast());
+                }
+              });
+      Map<String, Object> expectedResults = new HashMap<>();
+      reads.forEach((name, read) -> expectedResults.put(name, read.get()));
+
+      for (int serverIndex : cluster.getServerIndexes()) {
+        reads.forEach(
+            (name, read) -> assertThat(read.get()).as(name).isEqualTo(expectedResults.get(name)));
+        assertThat(runChanges(ExitCode.SUCCESS, cluster)).contains("TID " + tids.getFirst());
+        damageChangeLog(cluster, serverIndex, tids.getLast());
+      }
+
+      reads.forEach(
+          (name, read) ->
+              assertThatThrownBy(read::get, name).isInstanceOf(TidemarkException.class));
+      assertThat(runChanges(ExitCode.USAGE, cluster)).doesNotContain("OIDs");
+    }
+  }
+
+  private static String runChanges(ExitCode expected, LocalCluster cluster) {
+    return TestCluster.runCommand(
+        new ChangesCommand(), expected, "--servers=" + cluster.getServers());
   }
 
   private static TidemarkClient connectWithLongTimeout(LocalCluster cluster) {

@@ -3,12 +3,15 @@ package dev.tidemark.server.admin;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Message.ListCommits;
 import dev.tidemark.protocol.Message.Verdict;
+import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.Replica;
+import dev.tidemark.server.session.CommitSearch;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
@@ -71,6 +74,16 @@ public final class HistoryCommands {
               new PeerBackedChangeLog.RecordReply(record == null ? null : record.getBytes()));
         });
     commands.register(
+        PeerBackedChangeLog.LIST_COMMAND,
+        Role.SERVER,
+        PAGE_MEMORY_BYTES,
+        body -> {
+          ListCommits request = Json.decode(body, ListCommits.class);
+          Replica current = replica.get();
+          awaitTid(current.getCore(), request.maxTid());
+          return MessageCodec.encode(CommitSearch.listCommits(current.getChangeLog(), request));
+        });
+    commands.register(
         LOCATE,
         Role.READ,
         body -> Json.encode(answer(replica.get().getCore(), Json.decode(body, Request.class))));
@@ -101,7 +114,11 @@ public final class HistoryCommands {
           awaitTid(current.getCore(), request.maxTid());
           return Json.encode(
               CommitListing.answerRequest(
-                  current.getChangeLog(), current.getCore().getExpiredChangesTid(), request));
+                  current.getChangeLog(),
+                  Math.max(
+                      current.getCore().getExpiredChangesTid(),
+                      current.getCore().getState().getFirstTid()),
+                  request));
         });
     commands.register(
         NodeRepair.COMMAND,

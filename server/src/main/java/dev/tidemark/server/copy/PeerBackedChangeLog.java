@@ -3,12 +3,17 @@ package dev.tidemark.server.copy;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Message.Invalidations;
+import dev.tidemark.protocol.Message.ListCommits;
+import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.ForwardingChangeLog;
 import dev.tidemark.transport.control.ControlException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +42,9 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
    */
   public static final String RECORD_COMMAND = "history.record";
 
+  /** Takes a {@link ListCommits}, and returns a {@link CommitList} in its wire format. */
+  public static final String LIST_COMMAND = "history.list";
+
   /**
    * Other reads from peers queue behind a caller. So it waits for a batch only this long, plus
    * twice the duration of the peer's last reply.
@@ -57,7 +65,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   /** {@code record} is null if the peer has no such commit. */
   public record RecordReply(byte @Nullable [] record) {}
 
-  private record PeerRead(String command, BatchRequest request) {}
+  private record PeerRead(String command, long afterTid, Object request) {}
 
   private final Set<Integer> failedMemberIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> probedMemberIds = ConcurrentHashMap.newKeySet();
@@ -84,7 +92,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   @Override
   public @Nullable Invalidations readFromPeers(long afterTid, long maxTid, int maxBytes) {
     return askPeers(
-        new PeerRead(BATCH_COMMAND, new BatchRequest(afterTid, maxTid, maxBytes)),
+        new PeerRead(BATCH_COMMAND, afterTid, new BatchRequest(afterTid, maxTid, maxBytes)),
         reply -> Json.decode(reply, BatchReply.class).batch());
   }
 
@@ -92,9 +100,22 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
   public @Nullable CommitRecord findRecordOnPeers(long tid) {
     byte[] record =
         askPeers(
-            new PeerRead(RECORD_COMMAND, new BatchRequest(tid - 1, tid, 0)),
+            new PeerRead(RECORD_COMMAND, tid - 1, new BatchRequest(tid - 1, tid, 0)),
             reply -> Json.decode(reply, RecordReply.class).record());
     return record == null ? null : CommitRecord.wrapBytes(record);
+  }
+
+  @Override
+  public @Nullable CommitList listCommitsOnPeers(ListCommits request) {
+    List<CommitList> lists = new ArrayList<>();
+    var _ =
+        askPeers(
+            new PeerRead(LIST_COMMAND, request.afterTid(), request),
+            reply -> {
+              lists.add((CommitList) MessageCodec.decode(ByteBuffer.wrap(reply)));
+              return lists.getLast().floorTid() <= request.afterTid() ? lists.getLast() : null;
+            });
+    return lists.stream().min(Comparator.comparingLong(CommitList::floorTid)).orElse(null);
   }
 
   /** Returns the first result of {@code decoder} that is not null. */
@@ -142,7 +163,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
     throw new ControlException(
         ErrorCode.UNAVAILABLE,
         "This server lacks the changes after TID %s, and server %s, which may have them, is unavailable"
-            .formatted(read.request().afterTid(), peer.id()));
+            .formatted(read.afterTid(), peer.id()));
   }
 
   /** Sends {@code read} without waiting, unless a probe of {@code peer} is in flight. */
@@ -167,7 +188,7 @@ public final class PeerBackedChangeLog extends ForwardingChangeLog {
       LOGGER.warn(
           "Server {} cannot supply the changes after TID {}: {}",
           peer.id(),
-          read.request().afterTid(),
+          read.afterTid(),
           failure.getMessage());
       return Optional.empty();
     }

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Message.FoundCommit;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.ListCommits;
@@ -160,13 +161,46 @@ public final class CatchUpReader {
     }
   }
 
-  /** Answers {@code request} from this server's log, as far as that is published. */
-  Message listCommits(ListCommits request) {
-    return request.maxTid() > tail.getLastTid()
-        ? new Refused(
-            ErrorCode.INVALID_REQUEST,
-            "maxTid is %s, but the last TID is %s".formatted(request.maxTid(), tail.getLastTid()))
-        : CommitSearch.listCommits(changeLog, request);
+  /**
+   * Answers {@code request}, or returns nothing if this server lacks records that are unexpired.
+   */
+  Optional<Message> listCommitsLocally(ListCommits request) {
+    if (request.maxTid() > tail.getLastTid()) {
+      return Optional.of(
+          new Refused(
+              ErrorCode.INVALID_REQUEST,
+              "maxTid is %s, but the last TID is %s"
+                  .formatted(request.maxTid(), tail.getLastTid())));
+    }
+    CommitList local = CommitSearch.listCommits(changeLog, request);
+    long peerFloorTid = getPeerFloorTid();
+    return local.floorTid() > Math.max(request.afterTid(), peerFloorTid)
+        ? Optional.empty()
+        : Optional.of(
+            new CommitList(
+                Math.min(local.floorTid(), peerFloorTid), local.lastTid(), local.commits()));
+  }
+
+  /**
+   * Follows an empty {@link #listCommitsLocally}, and answers as far as any server knows.
+   *
+   * @throws ControlException if a peer that may have the records is unavailable
+   */
+  CommitList listCommitsOnPeers(ListCommits request) {
+    long peerFloorTid = getPeerFloorTid();
+    long afterTid = Math.max(request.afterTid(), peerFloorTid);
+    if (afterTid >= request.maxTid()) {
+      return new CommitList(peerFloorTid, request.maxTid(), List.of());
+    }
+    CommitList list =
+        changeLog.listCommitsOnPeers(
+            new ListCommits(afterTid, request.maxTid(), request.maxCount(), request.filter()));
+    if (list == null || list.floorTid() > Math.max(afterTid, changeLog.getExactFloorTid())) {
+      list = CommitSearch.listCommits(changeLog, request);
+    }
+    return list.floorTid() > afterTid
+        ? list
+        : new CommitList(peerFloorTid, list.lastTid(), list.commits());
   }
 
   /** Returns the record of the commit {@code tid}, or nothing if this server lacks the records. */

@@ -75,11 +75,11 @@ final class ChangeRequests {
   }
 
   void listCommits(long requestId, ListCommits request) {
-    queue.addRead(
+    addRequest(
         requestId,
         (long) Long.BYTES * request.filter().oids().length,
-        reads.changes(),
-        () -> reader.listCommits(request));
+        () -> reader.listCommitsLocally(request),
+        () -> reader.listCommitsOnPeers(request));
   }
 
   void sendParts() {
@@ -90,9 +90,17 @@ final class ChangeRequests {
 
   private void addRequest(
       long requestId, Supplier<Optional<Message>> localRead, Supplier<Message> peerRead) {
+    addRequest(requestId, 0, localRead, peerRead);
+  }
+
+  private void addRequest(
+      long requestId,
+      long requestBytes,
+      Supplier<Optional<Message>> localRead,
+      Supplier<Message> peerRead) {
     queue.addTask(
         requestId,
-        0,
+        requestBytes,
         onEnded ->
             reads
                 .changes()
