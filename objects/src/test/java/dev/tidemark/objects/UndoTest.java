@@ -11,6 +11,7 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.ObjectKind;
@@ -29,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -437,6 +439,71 @@ final class UndoTest {
       assertThat(stories.findMember(feed.getSnapshot(), story.oid()).isPresent())
           .isEqualTo(isMember);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void byteLevelUndoRefusesToHideAFormerTypeFromFeeds(boolean returnsToFirstType) {
+    Draft draft = new Draft("embargoed", createNote("note"));
+    Ref<Story> story = database.run(tx -> tx.<Story>create(draft));
+    long publishTid = commit(tx -> tx.set(story, new Published("embargoed")));
+    long lastTid = returnsToFirstType ? commit(tx -> tx.set(story, draft)) : publishTid;
+    TidemarkClient client = database.getClient();
+
+    assertThatThrownBy(() -> client.run(tx -> tx.undoCommits(publishTid, lastTid)))
+        .isInstanceOf(UndoRefusedException.class)
+        .hasMessageContaining("changed the type");
+
+    Story unchanged = database.read(snapshot -> snapshot.get(story));
+    long editTid =
+        commit(
+            tx ->
+                tx.set(
+                    story, returnsToFirstType ? new Draft("b", draft.note()) : new Published("b")));
+    client.run(tx -> tx.undoCommits(editTid));
+    assertThat(database.<Story>read(snapshot -> snapshot.get(story))).isEqualTo(unchanged);
+  }
+
+  /** A {@code valueLength} of -1 stands for an absent key. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 3, 8, 16, 17})
+  void undoOfAnAdditionKeepsWhatTheKeyHeld(int valueLength) {
+    TidemarkClient client = database.getClient();
+    byte[] key = {1};
+    byte[] value = valueLength < 0 ? null : new byte[valueLength];
+    MapHandle handle = client.run(tx -> tx.createMap(4096));
+    if (value != null) {
+      writeMap(handle, map -> map.put(new TreeEntry(key, value, new long[0])));
+    }
+    long aloneTid = writeMap(handle, map -> map.add(key, 5));
+
+    client.run(tx -> tx.undoCommits(aloneTid));
+
+    assertThat(readValue(handle, key)).isEqualTo(value);
+    long firstTid = writeMap(handle, map -> map.add(key, 5));
+    long secondTid = writeMap(handle, map -> map.add(key, 2));
+    if (value == null || valueLength == 8 || valueLength == 16) {
+      client.run(tx -> tx.undoCommits(firstTid));
+      assertThat(readValue(handle, key)).isEqualTo(TreeEntry.ofCounter(key, 2).value());
+    } else {
+      assertThatThrownBy(() -> client.run(tx -> tx.undoCommits(firstTid)))
+          .hasMessageContaining("no count");
+      client.run(tx -> tx.undoCommits(firstTid, secondTid));
+      assertThat(readValue(handle, key)).isEqualTo(value);
+    }
+  }
+
+  private long writeMap(MapHandle handle, Consumer<MapWriter> write) {
+    try (Transaction tx = database.getClient().begin()) {
+      write.accept(tx.openMap(handle, NodeCache.NONE));
+      return tx.commit();
+    }
+  }
+
+  private byte[] readValue(MapHandle handle, byte[] key) {
+    TreeEntry entry =
+        database.getClient().read(tx -> tx.openMap(handle, NodeCache.NONE).findEntry(key));
+    return entry == null ? null : entry.value();
   }
 
   @Test

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TypedData {
   private static final int SELF_DESCRIBED_TAG = 0xd9d9f7;
+  private static final int ARRAY_INDEX = 3;
+  private static final byte ARRAY_WITHOUT_HASHES = (byte) 0x83;
+  private static final int ARGUMENT_MASK = 0x1f;
   private static final int NAME_INDEX = 5;
   private static final int TEXT_TYPE = 0x60;
   private static final int ONE_BYTE_LENGTH = 24;
@@ -26,7 +29,54 @@ public final class TypedData {
 
   /** Returns null if the data is no typed object, or its type's name exceeds 255 bytes. */
   public static @Nullable String findTypeName(ByteBuffer data) {
+    return readTypeName(data.slice());
+  }
+
+  /** Returns whether both are typed objects, and differ in their type or in their former types. */
+  public static boolean haveDifferentTypes(ByteBuffer first, ByteBuffer second) {
+    String firstName = findTypeName(first);
+    String secondName = findTypeName(second);
+    return firstName != null
+        && secondName != null
+        && !(firstName.equals(secondName)
+            && viewFormerTypes(first).equals(viewFormerTypes(second)));
+  }
+
+  /** Returns the encoded elements of the second array after the name, or none if it is absent. */
+  private static ByteBuffer viewFormerTypes(ByteBuffer data) {
     ByteBuffer bytes = data.slice();
+    var _ = readTypeName(bytes);
+    if (bytes.get(ARRAY_INDEX) == ARRAY_WITHOUT_HASHES) {
+      return bytes.slice(0, 0);
+    }
+    var _ = readIntegerArray(bytes.limit(bytes.capacity()));
+    return readIntegerArray(bytes);
+  }
+
+  private static ByteBuffer readIntegerArray(ByteBuffer bytes) {
+    long count = readArgument(bytes);
+    int start = bytes.position();
+    for (; count > 0 && bytes.hasRemaining(); count--) {
+      var _ = readArgument(bytes);
+    }
+    return bytes.slice(start, bytes.position() - start);
+  }
+
+  /** Reads the head of a CBOR item, as far as {@code bytes} has it. */
+  private static long readArgument(ByteBuffer bytes) {
+    int code = bytes.hasRemaining() ? bytes.get() & ARGUMENT_MASK : 0;
+    if (code < ONE_BYTE_LENGTH) {
+      return code;
+    }
+    long argument = 0;
+    for (int count = 1 << (code - ONE_BYTE_LENGTH); count > 0 && bytes.hasRemaining(); count--) {
+      argument = argument << Byte.SIZE | Byte.toUnsignedInt(bytes.get());
+    }
+    return argument;
+  }
+
+  /** Leaves the position and the limit of {@code bytes}, a slice, at the end of the name. */
+  private static @Nullable String readTypeName(ByteBuffer bytes) {
     if (bytes.limit() <= NAME_INDEX + 1 || bytes.getInt(0) >>> Byte.SIZE != SELF_DESCRIBED_TAG) {
       return null;
     }

@@ -16,14 +16,18 @@ import dev.tidemark.client.undo.MapUndo;
 import dev.tidemark.client.undo.MapUndo.KeyUndo;
 import dev.tidemark.client.undo.UndoPlan;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -115,6 +119,12 @@ final class UndoWriter {
     }
     checkRestorable(current);
     checkRestorable(previous);
+    if (previous.exists()
+        && !previous.referencesComplete()
+        && previous.referencedOids().length == 0
+        && !plan.isSweep(previous.endTid())) {
+      checkNoCollectionSince(previous);
+    }
     ObjectVersion target =
         previous.exists()
             ? restorer.adaptTarget(loadLastExisting(current, previous), previous)
@@ -142,6 +152,21 @@ final class UndoWriter {
     deletedCount += data == null ? 1 : 0;
     restoredCount += current.exists() ? 0 : 1;
     revertedCount += data != null && current.exists() ? 1 : 0;
+  }
+
+  /** A collection that followed {@code version} cannot have kept its unknown targets. */
+  private void checkNoCollectionSince(ObjectVersion version) {
+    if (TypedData.lacksReferences(ByteBuffer.wrap(Objects.requireNonNull(version.data())))) {
+      return;
+    }
+    transaction.checkCurrent(GarbageOptions.FIRST_RETIRED_SET_OID);
+    long collectionTid = transaction.loadVersion(GarbageOptions.FIRST_RETIRED_SET_OID).startTid();
+    if (collectionTid > version.endTid()) {
+      throw new UndoRefusedException(
+          "it would restore a version that does not state its references, whose targets the garbage collection at TID %s may have deleted"
+              .formatted(collectionTid),
+          version.oid());
+    }
   }
 
   /** Returns the newest version with data, which is {@code previous} or a later one. */
@@ -186,7 +211,11 @@ final class UndoWriter {
         restoreWholeMap(undo, map, past);
       }
     }
-    List<KeyUndo> keys = undo.listKeys();
+    List<KeyUndo> keys = new ArrayList<>();
+    undo.listKeys().stream()
+        .collect(Collectors.groupingBy(KeyUndo::baseTid))
+        .forEach(
+            (tid, group) -> keys.addAll(tid == 0 ? group : resolveAdditions(handle, tid, group)));
     keys.stream()
         .filter(key -> key.restoreTid() != 0)
         .collect(
@@ -197,6 +226,38 @@ final class UndoWriter {
       LongStream.of(key.splitAmount()).forEach(amount -> map.add(key.key(), amount));
       entryCount += key.restoreTid() == 0 ? 1 : 0;
     }
+  }
+
+  private List<KeyUndo> resolveAdditions(MapHandle handle, long baseTid, List<KeyUndo> keys) {
+    List<KeyUndo> resolvedKeys = new ArrayList<>(keys.size());
+    try (ReadTransaction past = beginPastRead(baseTid)) {
+      MapReader pastMap = past.openMap(handle, NodeCache.NONE);
+      for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
+        List<KeyUndo> batch = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));
+        pastMap.loadPaths(batch.stream().map(KeyUndo::key).toList());
+        batch.forEach(
+            key -> resolvedKeys.add(resolveAddition(handle, key, pastMap.findEntry(key.key()))));
+      }
+    }
+    return resolvedKeys;
+  }
+
+  /** An addition takes anything but a count for 0, so a subtraction cannot bring that back. */
+  private static KeyUndo resolveAddition(MapHandle handle, KeyUndo key, @Nullable TreeEntry base) {
+    boolean isCount =
+        base != null
+            && base.referencedOids().length == 0
+            && (base.value().length == Long.BYTES || base.value().length == 2 * Long.BYTES);
+    if (!key.hasOtherAdditions()
+        && (base == null || !isCount || base.value().length != Long.BYTES)) {
+      return new KeyUndo(key.key(), key.baseTid(), BigInteger.ZERO, 0, false);
+    }
+    if (base != null && !isCount) {
+      throw new UndoRefusedException(
+          "an addition replaced a value that was no count, and later commits added to the same key. Undo those too",
+          handle.rootOid());
+    }
+    return key;
   }
 
   private void restoreKeys(MapHandle handle, MapWriter map, long restoreTid, List<byte[]> keys) {

@@ -2,6 +2,9 @@ package dev.tidemark.client.internal;
 
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.protocol.TypedData;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 
 /** Its part of an undo: headers, and indexed collections (M7). */
 public interface ProtectedRestorer {
@@ -15,9 +18,18 @@ public interface ProtectedRestorer {
 
   /**
    * Returns the version that an undo stores in place of {@code target}, protected or not. {@code
-   * last} is the object's newest version that exists. Both have data.
+   * last} is the object's newest version that exists. Both have data. The default cannot edit a
+   * header, so it refuses to drop a type from which feeds would have to report the object's
+   * removal.
    */
   default ObjectVersion adaptTarget(ObjectVersion last, ObjectVersion target) {
+    if (TypedData.haveDifferentTypes(
+        ByteBuffer.wrap(Objects.requireNonNull(last.data())),
+        ByteBuffer.wrap(Objects.requireNonNull(target.data())))) {
+      throw new UndoRefusedException(
+          "the commits changed the type of an object. Call ObjectDatabase.undoCommits, which tells the feeds of that type",
+          target.oid());
+    }
     return target;
   }
 

@@ -23,8 +23,12 @@ public final class MapUndo {
    *
    * @param restoreTid the snapshot whose entry it gets, or 0 if it has had only additions
    * @param amount what is added afterwards
+   * @param baseTid a snapshot with the entry that the first undone addition met, or 0 if {@code
+   *     restoreTid} precedes the additions
+   * @param hasOtherAdditions whether a commit that is not undone has added to that entry since
    */
-  public record KeyUndo(byte[] key, long restoreTid, BigInteger amount) {
+  public record KeyUndo(
+      byte[] key, long restoreTid, BigInteger amount, long baseTid, boolean hasOtherAdditions) {
     /** Returns {@link #amount} as a sum of additions, of which there is nearly always one. */
     public long[] splitAmount() {
       if (restoreTid == 0 && amount.signum() == 0) {
@@ -50,6 +54,8 @@ public final class MapUndo {
 
     /** The sum of the additions before {@link #overwriteTid}. */
     BigInteger addedAmount = BigInteger.ZERO;
+
+    boolean hasOtherAdditions;
 
     KeyState(long firstTid) {
       this.firstTid = firstTid;
@@ -93,12 +99,20 @@ public final class MapUndo {
     List<KeyUndo> keys = new ArrayList<>(statesByKey.size());
     statesByKey.forEach(
         (key, state) -> {
+          long baseTid = state.firstTid < firstOtherTid ? initialTid : state.firstTid - 1;
+          BigInteger amount = state.addedAmount.negate();
           if (state.overwriteTid == NEVER) {
-            keys.add(new KeyUndo(key, 0, state.addedAmount.negate()));
+            keys.add(new KeyUndo(key, 0, amount, baseTid, state.hasOtherAdditions));
           } else if (state.overwriteTid < firstOtherTid) {
-            keys.add(new KeyUndo(key, initialTid, BigInteger.ZERO));
+            keys.add(new KeyUndo(key, initialTid, BigInteger.ZERO, 0, false));
           } else {
-            keys.add(new KeyUndo(key, state.overwriteTid - 1, state.addedAmount.negate()));
+            keys.add(
+                new KeyUndo(
+                    key,
+                    state.overwriteTid - 1,
+                    amount,
+                    state.firstTid < state.overwriteTid ? baseTid : 0,
+                    state.hasOtherAdditions));
           }
         });
     return created ? List.of() : keys;
@@ -135,10 +149,13 @@ public final class MapUndo {
     }
     for (WrittenKey key : write.keys()) {
       KeyState state = statesByKey.get(key.key());
-      if (state != null
-          && tid > (key.addedAmount() == null ? state.firstTid : state.overwriteTid)) {
+      if (state == null) {
+        continue;
+      }
+      if (tid > (key.addedAmount() == null ? state.firstTid : state.overwriteTid)) {
         return true;
       }
+      state.hasOtherAdditions |= tid > state.firstTid;
     }
     return false;
   }

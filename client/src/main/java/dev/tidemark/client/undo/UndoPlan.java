@@ -2,6 +2,7 @@ package dev.tidemark.client.undo;
 
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.MapLabels;
@@ -39,6 +40,7 @@ public final class UndoPlan {
   public record Scan(long afterTid, long maxTid, CommitFilter filter) {}
 
   private final LongSortedSet undoneTids = new LongRBTreeSet();
+  private final LongSet sweepTids = new LongOpenHashSet();
   private final Long2LongMap firstTidsByOid = new Long2LongLinkedOpenHashMap();
   private final Map<Long, MapUndo> mapsByRootOid = new TreeMap<>();
   private final LongSortedSet indexRootOids = new LongRBTreeSet();
@@ -58,7 +60,16 @@ public final class UndoPlan {
 
   private void addUndoneCommit(LoggedCommit commit) {
     long tid = commit.getTid();
+    if (commit.record().getTime() == null) {
+      throw new UndoRefusedException(
+          "release 0.1 saved the commit %s. It recorded neither the keys of maps nor the references that later commits added"
+              .formatted(tid),
+          commit.listInvalidatedOids());
+    }
     undoneTids.add(tid);
+    if (commit.record().getLabel().equals(GarbageOptions.LABEL)) {
+      sweepTids.add(tid);
+    }
     WriteSet writeSet = WriteSet.decode(commit);
     for (long oid : writeSet.objectOids()) {
       // The ZODB storage's state records events, such as a pack, that no undo takes back.
@@ -86,6 +97,11 @@ public final class UndoPlan {
   /** Returns the snapshot before the first undone commit. */
   public long getInitialTid() {
     return undoneTids.firstLong() - 1;
+  }
+
+  /** Returns whether {@code tid} is an undone commit of a garbage collection. */
+  public boolean isSweep(long tid) {
+    return sweepTids.contains(tid);
   }
 
   /** Returns the objects, and the roots of the maps, that the undo writes. */

@@ -184,7 +184,7 @@ final class Marker {
     String label = commit.record().getMetadata().length == 0 ? commit.record().getLabel() : "";
     if (commit.tid() <= startTid && label.equals(GarbageOptions.REFERENCES_LABEL)) {
       correctionTids.add(commit.tid());
-      InvalidationRecords.decode(commit.invalidation(), this::markCorrectedTargets);
+      InvalidationRecords.decode(commit.invalidation(), this::markUndeclaredTargets);
       return;
     }
     // Nobody undoes these, and following their deletes would read all of the last run's garbage.
@@ -200,6 +200,9 @@ final class Marker {
             queueObject(oid);
           }
         });
+    if (commit.record().getTime() == null) {
+      InvalidationRecords.decode(commit.invalidation(), this::markUndeclaredTargets);
+    }
     for (long oid : commit.record().getUncachedNodes()) {
       queueObject(oid);
     }
@@ -209,10 +212,10 @@ final class Marker {
   }
 
   /**
-   * An object that an earlier commit wrote is marked by now. The corrected version is then neither
-   * the one at the snapshot nor, perhaps, the current one, and no commit has added its references.
+   * Reads a version whose commit does not tell which references it added: a correction, or one of
+   * release 0.1. An object that an ordinary commit has written since the snapshot is marked by now.
    */
-  private void markCorrectedTargets(long tid, long oid) {
+  private void markUndeclaredTargets(long tid, long oid) {
     if (markedOids.containsOid(oid)) {
       AddedReferences.streamReferences(store.load(oid, tid).envelope()).forEach(this::markObject);
     }
