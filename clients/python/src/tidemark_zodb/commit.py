@@ -118,8 +118,10 @@ class PendingCommit:
         """The first commit creates the state, so that it conflicts with the start of a copy."""
         if self.update_state is None or (self.update_state == self._end_copy and not self.stores):
             return
-        stored_bytes, start_tid, _ = RevisionReader(self._pool).load_version(STATE_OID, MAX_TID)
-        state = decode_state(stored_bytes, start_tid)
+        revisions = RevisionReader(self._pool)
+        stored_bytes, start_tid, _ = revisions.load_version(STATE_OID, MAX_TID)
+        is_new = stored_bytes is None and revisions.load_version(z64, MAX_TID)[0] is None
+        state = DatabaseState() if is_new else decode_state(stored_bytes, start_tid)
         new_state = self.update_state(state)
         self.writes.pop(STATE_OID, None)
         if stored_bytes is None or new_state != state or self.overwrites:

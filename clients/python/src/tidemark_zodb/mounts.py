@@ -1,20 +1,34 @@
 """Records that a database is open beside others, whose references to it a pack cannot see."""
 
-import contextlib
-
 from ZODB.Connection import Connection
-from ZODB.POSException import POSError
 
 from tidemark_zodb.commit import commit_state
-from tidemark_zodb.pool import ConnectionPool
+from tidemark_zodb.errors import AgentError
+from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.revisions import RevisionReader
 
 
-def record_mount(pool: ConnectionPool, connection: Connection, is_read_only: bool) -> None:
-    """It never raises. If the state cannot be written now, this process's next commit writes it."""
-    if pool.endpoint.is_mounted or len(connection.db().databases) == 1:
+def has_unrecorded_mount(endpoint: Endpoint, connection: Connection) -> bool:
+    """A restore may have discarded the record, so each cluster needs its own."""
+    return len(connection._db.databases) > 1 and (
+        not endpoint.is_mounted or endpoint.mount_cluster_id != endpoint.cluster_id
+    )
+
+
+def record_mount(pool: ConnectionPool, connection: Connection, _is_read_only: bool) -> None:
+    """Save the record, also for a read-only storage, or raise: no object is read without it."""
+    endpoint = pool.endpoint
+    if not has_unrecorded_mount(endpoint, connection):
         return
-    pool.endpoint.is_mounted = True
-    with contextlib.suppress(POSError):
-        if not is_read_only and not RevisionReader(pool).load_state().is_mounted:
+    cluster_id = endpoint.cluster_id
+    if not RevisionReader(pool).load_state().is_mounted:
+        try:
             commit_state(pool, lambda state: state._replace(is_mounted=True))
+        except AgentError as error:
+            raise AgentError(
+                f"The agent on {endpoint.socket_path} cannot record that its database is open"
+                f" beside others ({error}), so a pack could delete what those refer to. Open them"
+                " together once through an agent that may write"
+            ) from error
+    endpoint.is_mounted = True
+    endpoint.mount_cluster_id = cluster_id

@@ -35,7 +35,7 @@ def pack_database(
 ) -> None:
     """Without ``pack_seconds`` it packs to the last commit.
 
-    ``gc`` None collects unless the database was ever opened beside others, or a copy may continue.
+    ``gc`` None collects unless the database may have been mounted, or a copy may continue.
     """
     with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
         state = snapshot.revisions.load_state()
@@ -46,8 +46,9 @@ def pack_database(
             return
     if gc is None and (state.is_mounted or endpoint.is_mounted):
         _logger.warning(
-            "The pack collects no garbage: the database was opened beside others, whose references"
-            " to it are invisible. Set pack-gc to true if they have none, and otherwise to false"
+            "The pack collects no garbage: the database was opened beside others, or comes from a"
+            " release that did not record that. Their references to it are invisible. Set pack-gc"
+            " to true if there are none, and otherwise to false"
         )
         gc = False
     if gc is None and state.is_copying:
@@ -61,7 +62,11 @@ def pack_database(
             _verify_references(pool, find_references, state.copied_serial)
         # From here on, no undo or iterator begins below the pack's time.
         serial = to_serial(pack_tid)
-        commit_state(pool, lambda state: state._replace(pack_serial=max(state.pack_serial, serial)))
+        state = commit_state(
+            pool, lambda state: state._replace(pack_serial=max(state.pack_serial, serial))
+        )
+        if gc is None and (state.is_mounted or state.is_copying):
+            raise StorageError("A mount or a restore has changed the database's state; pack again")
         while gc is not False and not pool.call(methodcaller("collect_garbage", pack_tid)):
             pass  # The agent has waited, and is still packing.
 

@@ -24,6 +24,8 @@ class Endpoint:
     cluster_id: uuid.UUID | None = None
     # Whether this process has opened the database beside others.
     is_mounted: bool = False
+    # The cluster whose state was last seen to record that.
+    mount_cluster_id: uuid.UUID | None = None
 
     def open_connection(self) -> AgentConnection:
         connection = AgentConnection(self.socket_path)

@@ -33,7 +33,8 @@ class DatabaseState(NamedTuple):
     pack_serial: bytes = z64
     # Whether a pack has compared every stored reference list with its record.
     has_verified_references: bool = False
-    # Whether it was ever opened beside other databases, whose references to it are invisible.
+    # False only if it is known that it was never opened beside other databases, whose references
+    # to it are invisible. The servers read this field and ``is_copying`` (ZodbState.java).
     is_mounted: bool = False
 
 
@@ -43,7 +44,8 @@ def encode_state(state: DatabaseState) -> bytes:
 
 def decode_state(stored_bytes: bytes | None, start_tid: int) -> DatabaseState:
     if stored_bytes is None:
-        return DatabaseState()
+        # Release 0.3 and the exports of 0.4 have no state, so a mount would be unknown.
+        return DatabaseState(is_mounted=True)
     if stored_bytes[0] != _VERSION:
         raise StorageError(
             f"The database's state has version {stored_bytes[0]}, and this release reads"

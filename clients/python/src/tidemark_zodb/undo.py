@@ -52,6 +52,8 @@ class Undo:
         self._builder = builder
         # Later commits are searched for references to deleted objects from here on.
         self._searched_tid = MAX_TID
+        # Every object that has referred to one of them since, and others.
+        self._possible_referrer_oids: set[bytes] = set()
         # All undone transactions share it, because each new one takes a connection and a barrier.
         self._snapshot: PinnedSnapshot | None = None
         self._base_tid = 0
@@ -75,6 +77,7 @@ class Undo:
             if store.record is None and store.read_serial == z64:
                 del self._commit.stores[oid]  # An earlier undo in this commit had restored it.
         self._commit.undone_tids.add(tid)
+        self._possible_referrer_oids.update(commit.oids)
         self._searched_tid = min(self._searched_tid, tid)
         return list(stores)
 
@@ -141,17 +144,32 @@ class Undo:
         for oid, write in self._commit.writes.items():
             _check_references(oid, write.referenced_oids or [], deleted_oids)
         with contextlib.closing(PinnedSnapshot(self._endpoint)) as snapshot:
-            for commit in iterate_commits(
-                snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
-            ):
-                for oid in commit.oids if deleted_oids.intersection(commit.linked_oids) else ():
-                    if oid not in stores and (
-                        latest := snapshot.revisions.find_at(oid, snapshot.tid)
-                    ):
-                        _check_references(
-                            oid, self._builder.list_references(latest.record), deleted_oids
-                        )
+            oids = self._find_changed_referrers(snapshot, deleted_oids).difference(stores)
+            for oid, version in snapshot.load_versions(sorted(oids)):
+                if latest := to_revision(version):
+                    referenced_oids = self._builder.list_references(latest.record)
+                    _check_references(oid, referenced_oids, deleted_oids)
             self._searched_tid = snapshot.tid
+
+    def _find_changed_referrers(
+        self, snapshot: PinnedSnapshot, deleted_oids: set[bytes]
+    ) -> set[bytes]:
+        """Return the objects that may have gained a reference since the last search.
+
+        A commit's ``linked_oids`` omit a target that it stores, and a reference that it moves from
+        one object to another, as in the split of a bucket.
+        """
+        changed_oids: set[bytes] = set()
+        for commit in iterate_commits(
+            snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
+        ):
+            if not (
+                deleted_oids.isdisjoint([*commit.linked_oids, *commit.oids])
+                and self._possible_referrer_oids.isdisjoint(commit.oids)
+            ):
+                changed_oids.update(commit.oids)
+                self._possible_referrer_oids.update(commit.oids)
+        return changed_oids
 
 
 def _check_references(oid: bytes, referenced_oids: list[bytes], deleted_oids: set[bytes]) -> None:

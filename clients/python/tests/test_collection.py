@@ -1,0 +1,168 @@
+"""Undo, pack and ``tidemark gc`` delete only garbage."""
+
+import contextlib
+import random
+import subprocess
+import time
+from contextlib import closing
+
+import pytest
+import ZODB
+from BTrees.OOBTree import OOBTree
+from helpers import open_connection, open_database
+from persistent.mapping import PersistentMapping
+from ZODB.POSException import POSKeyError, UndoError
+from ZODB.serialize import referencesf
+from ZODB.utils import load_current, z64
+
+from tidemark_zodb import AgentError, TidemarkStorage
+from tidemark_zodb.transfer import export_file_storage, import_file_storage
+
+
+def find_reached_oids(storage):
+    """Raise ``POSKeyError`` for a reference to an absent object."""
+    reached_oids, pending_oids = {z64}, [z64]
+    while pending_oids:
+        targets = set(referencesf(load_current(storage, pending_oids.pop())[0])) - reached_oids
+        reached_oids |= targets
+        pending_oids += targets
+    return reached_oids
+
+
+def edit_randomly(root, generator):
+    source, target = (root[generator.choice(["folder", "featured", "catalog"])] for _ in range(2))
+    keys = [key for key, value in source.items() if value is not None]
+    new_key = generator.randrange(1000, 10**6)
+    action = generator.choice(["link", "link and store", "move", "unlink", "split"])
+    if action == "split":
+        root["catalog"].update({generator.randrange(new_key): None for _ in range(40)})
+    elif keys:
+        key = generator.choice(keys)
+        article = source.pop(key) if action in ("move", "unlink") else source[key]
+        if action != "unlink":
+            target[new_key] = article
+        if action == "link and store":
+            article._p_changed = bool(article["title"])
+
+
+class TestRandomHistories:
+    @pytest.mark.parametrize("seed", range(3))
+    def test_undo_and_pack_delete_only_what_is_unreachable(self, shared_deployment, seed):
+        generator, outcomes = random.Random(seed), set()
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            for _ in range(25):
+                with manager:
+                    root.update(folder=PersistentMapping(), featured=PersistentMapping())
+                    root["catalog"] = OOBTree({key: None for key in range(40)})
+                with manager:
+                    root["folder"][0] = article = PersistentMapping(title="Article")
+                creation_id = database.undoLog(0, 1)[0]["id"]
+                for _ in range(generator.randrange(8)):
+                    with manager:
+                        edit_randomly(root, generator)
+                try:
+                    with manager:
+                        database.undo(creation_id, manager.get())
+                    outcomes.add("saved")
+                    assert article._p_oid not in find_reached_oids(database.storage)
+                except UndoError:
+                    outcomes.add("refused")
+            reached_oids = find_reached_oids(database.storage)
+            database.storage.pack(None, referencesf)
+            assert find_reached_oids(database.storage) == reached_oids
+            assert len(database.storage) == len(reached_oids)
+        assert outcomes == {"saved", "refused"}
+
+    def test_undo_follows_a_reference_through_a_split(self, shared_deployment):
+        with open_database(shared_deployment) as database:
+            manager, root = open_connection(database)
+            with manager:
+                root.update(folder=PersistentMapping(), catalog=OOBTree(dict.fromkeys(range(40))))
+            with manager:
+                root["folder"][0] = PersistentMapping()
+            with manager:
+                root["catalog"][1000] = root["folder"][0]
+            with manager:
+                root["catalog"].update(dict.fromkeys(range(40, 80)))
+            with pytest.raises(UndoError, match="has linked the object"), manager:
+                database.undo(database.undoLog(2, 3)[0]["id"], manager.get())
+
+
+def create_unlinked_object(deployment):
+    with open_database(deployment) as database, database.transaction() as connection:
+        target = PersistentMapping()
+        connection.add(target)
+        return target._p_oid
+
+
+@contextlib.contextmanager
+def mount_database(deployment, **options):
+    databases = {}
+    storage = TidemarkStorage(deployment.socket_path, **options)
+    with (
+        closing(ZODB.DB(storage, databases=databases)) as database,
+        closing(ZODB.DB(None, databases=databases, database_name="site")),
+    ):
+        database.open().close()
+        yield database
+
+
+def has_object(deployment, oid):
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        storage.sync()
+        with contextlib.suppress(POSKeyError):
+            return bool(load_current(storage, oid))
+    return False
+
+
+def run_gc(deployment, *options):
+    deployment.run("gc", "--servers", deployment.servers, "--keep", "0s", *options)
+
+
+@pytest.mark.parametrize("state", ["mounted", "read-only", "restored", "imported", "being copied"])
+def test_no_entry_point_collects_what_others_may_refer_to(create_deployment, tmp_path, state):
+    deployment = create_deployment()
+    oid = create_unlinked_object(deployment)
+    if state == "restored":
+        deployment.create_backup()
+    with mount_database(deployment, read_only=state == "read-only") as database:
+        if state == "restored":
+            deployment.restore_backup()
+            manager, root = open_connection(database)
+            for _ in range(2):
+                manager.run(lambda: len(root), tries=20)
+        elif state == "being copied":
+            export_file_storage(database.storage, str(tmp_path / "Data.fs"))
+    if state == "imported":
+        deployment.run("export", "--servers", deployment.servers, "--output", tmp_path / "export")
+        deployment = create_deployment()
+        deployment.run("import", "--servers", deployment.servers, "--input", tmp_path / "export")
+    elif state == "being copied":
+        deployment = create_deployment()
+        with closing(TidemarkStorage(deployment.socket_path)) as storage:
+            import_file_storage(str(tmp_path / "Data.fs"), storage)
+
+    with pytest.raises(subprocess.CalledProcessError) as refusal:
+        run_gc(deployment)
+    assert refusal.value.returncode == 2
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        storage.pack(time.time(), referencesf)
+        assert has_object(deployment, oid)
+        if state == "mounted":
+            run_gc(deployment, "--ignore-zodb-state")
+        else:
+            storage.pack(time.time(), referencesf, gc=True)
+    assert not has_object(deployment, oid)
+
+
+def test_mount_that_cannot_be_recorded_raises(deployment, monkeypatch):
+    def refuse_commit(*_):
+        raise AgentError("The role read may not write")
+
+    oid = create_unlinked_object(deployment)
+    monkeypatch.setattr("tidemark_zodb.mounts.commit_state", refuse_commit)
+    with pytest.raises(AgentError, match="cannot record"), mount_database(deployment):
+        pass
+    run_gc(deployment)
+    assert not has_object(deployment, oid)
