@@ -11,6 +11,7 @@ import ZODB
 from BTrees.OOBTree import OOBTree
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
+from transaction import TransactionManager
 from ZODB.POSException import POSKeyError, UndoError
 from ZODB.serialize import referencesf
 from ZODB.utils import load_current, z64
@@ -162,7 +163,11 @@ def test_mount_that_cannot_be_recorded_raises(deployment, monkeypatch):
 
     oid = create_unlinked_object(deployment)
     monkeypatch.setattr("tidemark_zodb.mounts.commit_state", refuse_commit)
-    with pytest.raises(AgentError, match="cannot record"), mount_database(deployment):
-        pass
+    # ZODB cannot close a connection that it failed to open, so only the storage is closed.
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        database = ZODB.DB(storage)
+        ZODB.DB(None, databases=database.databases, database_name="site")
+        with pytest.raises(AgentError, match="cannot record"):
+            database.open(TransactionManager())
     run_gc(deployment)
     assert not has_object(deployment, oid)
