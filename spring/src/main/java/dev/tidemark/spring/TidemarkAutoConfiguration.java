@@ -20,6 +20,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Fallback;
 import org.springframework.core.Ordered;
+import org.springframework.core.env.ConfigurableEnvironment;
 import org.springframework.transaction.annotation.AbstractTransactionManagementConfiguration;
 import org.springframework.transaction.annotation.EnableTransactionManagement;
 import org.springframework.transaction.support.TransactionOperations;
@@ -38,7 +39,10 @@ public final class TidemarkAutoConfiguration {
   @Bean
   @ConditionalOnMissingBean
   TidemarkClient tidemarkClient(
-      TidemarkProperties properties, ObjectProvider<TidemarkClientCustomizer> customizers) {
+      TidemarkProperties properties,
+      ConfigurableEnvironment environment,
+      ObjectProvider<TidemarkClientCustomizer> customizers) {
+    CommandVariables.checkOverrides(environment);
     TidemarkClientBuilder builder = properties.createBuilder();
     customizers.orderedStream().forEach(customizer -> customizer.customize(builder));
     return builder.connect();

@@ -2,17 +2,20 @@ package dev.tidemark.spring;
 
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.Isolation;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionException;
 import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.TransactionSystemException;
 import org.springframework.transaction.interceptor.TransactionAttribute;
@@ -52,6 +55,8 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
 
   public TidemarkTransactionManager(ObjectDatabase database) {
     this.database = database;
+    // Otherwise Spring reports an unknown outcome after any TransactionException, also a timeout.
+    setRollbackOnCommitFailure(true);
   }
 
   @Override
@@ -106,7 +111,8 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
       applyIsolation(transaction, definition);
       if (definition instanceof TransactionAttribute attribute
           && !attribute.getLabels().isEmpty()) {
-        transaction.setLabel(String.join(" ", attribute.getLabels()));
+        // Spring keeps the labels in a set whose order differs between JVMs.
+        transaction.setLabel(String.join(" ", new TreeSet<>(attribute.getLabels())));
       }
     } catch (RuntimeException failure) {
       transaction.close();
@@ -133,25 +139,22 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
   }
 
   @Override
-  protected void prepareForCommit(DefaultTransactionStatus status) {
-    if (status.isNewTransaction()) {
-      getHolder(status).checkTimeout();
+  protected void prepareSynchronization(
+      DefaultTransactionStatus status, TransactionDefinition definition) {
+    super.prepareSynchronization(status, definition);
+    if (status.isNewTransaction() && status.isNewSynchronization()) {
+      TransactionSynchronizationManager.registerSynchronization(getHolder(status));
     }
   }
 
   @Override
   protected void doCommit(DefaultTransactionStatus status) {
-    try {
-      getHolder(status).transaction.commit();
-    } catch (CommitOutcomeUnknownException unknown) {
-      // After any other type of exception, Spring tells synchronizations that it rolled back.
-      throw new TransactionSystemException("The outcome of the commit is unknown", unknown);
-    }
+    getHolder(status).commit(status);
   }
 
   @Override
   protected void doRollback(DefaultTransactionStatus status) {
-    getHolder(status).transaction.unwrap().abort();
+    getHolder(status).rollBack();
   }
 
   @Override
@@ -161,7 +164,7 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
 
   @Override
   protected void doCleanupAfterCompletion(Object scope) {
-    TransactionSynchronizationManager.unbindResource(database);
+    TransactionSynchronizationManager.unbindResourceIfPossible(database);
     ((Scope) scope).getHolder().transaction.close();
   }
 
@@ -179,8 +182,15 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
     }
     try {
       commit(status);
-    } catch (TransactionSystemException failure) {
-      throw failure.getCause() instanceof CommitOutcomeUnknownException unknown ? unknown : failure;
+    } catch (TidemarkException | TransactionException failure) {
+      if (isSaved(status)) {
+        // The exception of an afterCommit callback describes another transaction's outcome.
+        throw new TidemarkException("The commit was saved, but a callback failed", failure);
+      }
+      throw failure instanceof TransactionSystemException
+              && failure.getCause() instanceof CommitOutcomeUnknownException unknown
+          ? unknown
+          : failure;
     }
     return result;
   }
@@ -210,6 +220,10 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
     if (definition.getIsolationLevel() == TransactionDefinition.ISOLATION_SERIALIZABLE) {
       transaction.setIsolation(Isolation.SERIALIZABLE);
     }
+  }
+
+  private static boolean isSaved(TransactionStatus status) {
+    return status.isNewTransaction() && getHolder((DefaultTransactionStatus) status).isSaved();
   }
 
   private static TransactionHolder getHolder(DefaultTransactionStatus status) {

@@ -111,7 +111,7 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public <R extends @Nullable Object> R run(TransactionFunction<Transaction, R> body) {
-    if (runningAttempt.isBound() && !runningAttempt.get().isSaved()) {
+    if (runningAttempt.isBound() && !runningAttempt.get().permitsNestedRun()) {
       throw new IllegalStateException(
           "run was called inside another run on this thread. It would commit by itself, and again if"
               + " the outer body is repeated. Pass the outer transaction instead, move the call to"

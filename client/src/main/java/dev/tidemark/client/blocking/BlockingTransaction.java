@@ -51,6 +51,7 @@ public final class BlockingTransaction extends BlockingReadTransaction
   private boolean voted;
   private boolean saved;
   private boolean aborted;
+  private boolean isAttemptEnded;
 
   BlockingTransaction(ClientCore core, WritableSnapshot snapshot, TransactionMonitor monitor) {
     super(core, snapshot, monitor);
@@ -341,6 +342,14 @@ public final class BlockingTransaction extends BlockingReadTransaction
     }
   }
 
+  @Override
+  public void endAttempt() {
+    isAttemptEnded = true;
+    if (isUndecided()) {
+      abort();
+    }
+  }
+
   /**
    * Throws if the body that ended with {@code failure} must not run again, because it has committed
    * by itself. The type of {@code failure} would wrongly claim that nothing was saved.
@@ -361,6 +370,10 @@ public final class BlockingTransaction extends BlockingReadTransaction
 
   boolean isSaved() {
     return saved;
+  }
+
+  boolean permitsNestedRun() {
+    return saved || isAttemptEnded;
   }
 
   /** Commits for {@code run}, unless the body has committed or aborted by itself. */

@@ -42,4 +42,10 @@ public interface InternalTransaction extends Transaction, InternalReadTransactio
 
   /** Makes a later commit or vote fail with a {@link TidemarkException} that has this cause. */
   void doom(Throwable cause);
+
+  /**
+   * Aborts the transaction unless it is saved, and permits {@code run} in the rest of its attempt,
+   * where a framework calls its completion listeners.
+   */
+  void endAttempt();
 }
