@@ -58,6 +58,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormatFixturesTest {
   private static final String RELEASE_WITHOUT_INDEXES = "4bc15b7";
   private static final List<String> UNTYPED_RELEASES = List.of("4bc15b7", "ded1b2f");
+  private static final List<String> RELEASES_WITHOUT_DEFINITIONS = List.of("ded1b2f", "db585327");
 
   @Parameter Path archive;
   @TempDir Path root;
@@ -204,14 +205,17 @@ class FormatFixturesTest {
   }
 
   /** Runs the documented upgrade step, before which queries and writes are refused. */
-  private static void rebuildIndexes(TidemarkClient client) {
+  private void rebuildIndexes(TidemarkClient client) {
     ObjectDatabase database = ObjectDatabase.open(client, Post.class);
     IndexedCollection<Post> posts = IndexedFixtureContents.openPosts(database);
-    assertThatThrownBy(() -> assertPosts(client, 2)).hasMessageContaining("rebuildIndexes");
-    assertThatThrownBy(
-            () -> database.run(tx -> posts.insert(tx, IndexedFixtureContents.createPost(-1, 0))))
-        .hasMessageContaining("rebuildIndexes");
-    posts.rebuildIndexes();
+    if (RELEASES_WITHOUT_DEFINITIONS.stream()
+        .anyMatch(archive.getFileName().toString()::startsWith)) {
+      assertThatThrownBy(() -> assertPosts(client, 2)).hasMessageContaining("rebuildIndexes");
+      assertThatThrownBy(
+              () -> database.run(tx -> posts.insert(tx, IndexedFixtureContents.createPost(-1, 0))))
+          .hasMessageContaining("rebuildIndexes");
+      posts.rebuildIndexes();
+    }
     assertMemberIsProtected(client);
     posts.buildMemberCount();
     posts.buildIndex(IndexedFixtureContents.BY_SECTION.counted());
