@@ -2,9 +2,6 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.Disk;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -33,25 +30,6 @@ public final class ExportInspector {
    */
   public static StoreVerifier.Report inspectIndex(Path directory, Runnable cancellationCheck)
       throws IOException {
-    Manifest manifest = Manifest.readFrom(Disk.SYSTEM, directory);
-    long intactTid = manifest.historyFloorTid();
-    for (Segment.State segment : manifest.segments()) {
-      if (Files.notExists(directory.resolve(Segment.formatName(segment.id())))) {
-        if (segment.liveBytes() > 0) {
-          return StoreVerifier.inspectStore(directory, cancellationCheck);
-        }
-        intactTid = Math.max(intactTid, segment.supersededTid());
-      }
-    }
-    try (StoreState store =
-            new StoreState(StoreEnvironment.SYSTEM, directory, SegmentSettings.DEFAULT, manifest);
-        Arena arena = Arena.ofConfined()) {
-      MemorySegment scratchPage = arena.allocate(IndexPage.PAGE_BYTES);
-      for (IndexPage.State page : manifest.pages()) {
-        cancellationCheck.run();
-        store.indexFiles.readPage(page, () -> scratchPage);
-      }
-    }
-    return new StoreVerifier.Report(intactTid, new long[0]);
+    return StoreVerifier.inspectStore(directory, /* readsSegments= */ false, cancellationCheck);
   }
 }

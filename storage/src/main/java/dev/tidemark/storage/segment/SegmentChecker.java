@@ -60,6 +60,9 @@ public final class SegmentChecker {
     payloadChecksum.reset();
     expectedChecksum = header.payloadChecksum();
     remainingPayloadBytes = Math.max(0, header.length());
+    if (header.length() == 0) {
+      var _ = addPayloadBytes(bytes, index, 0);
+    }
     return consumedBytes;
   }
 }

@@ -6,12 +6,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of a store by ID. Any thread may look one up. */
@@ -97,13 +97,36 @@ final class SegmentTable {
         .toList();
   }
 
+  /**
+   * Returns, for each segment that has records, the lowest horizon at which no version needs them.
+   * That is {@link Long#MAX_VALUE} if a current version may.
+   */
+  Map<Segment, Long> computeRetentionTids() {
+    Map<Segment, Long> tidsBySegment = new LinkedHashMap<>();
+    for (Segment segment : segments.values()) {
+      tidsBySegment.put(segment, segment.liveBytes > 0 ? Long.MAX_VALUE : segment.supersededTid);
+    }
+    // A chain counts in the segment of its first patch, and continues in any later one.
+    long chainTid = 0;
+    for (Segment segment : listPatchSegments()) {
+      chainTid = Math.max(chainTid, tidsBySegment.getOrDefault(segment, 0L));
+      tidsBySegment.put(segment, chainTid);
+    }
+    tidsBySegment.keySet().removeIf(segment -> segment.sizeBytes == 0);
+    return tidsBySegment;
+  }
+
+  /** Returns the segments that may hold versions of the snapshots from {@code horizonTid} on. */
+  List<Segment> listNeededSegments(long horizonTid) {
+    return computeRetentionTids().entrySet().stream()
+        .filter(entry -> entry.getValue() > horizonTid)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Returns the missing files that may hold current versions. Call it before the first write. */
   List<Path> listMissingLiveFiles() {
-    // A chain counts in the segment of its first patch, and continues in any later one.
-    return Stream.concat(
-            segments.values().stream()
-                .filter(segment -> !segment.holdsPatches && segment.liveBytes > 0),
-            listPatchSegments().stream().dropWhile(segment -> segment.liveBytes == 0))
+    return listNeededSegments(Long.MAX_VALUE - 1).stream()
         .filter(segment -> segment.sealed)
         .map(Segment::getPath)
         .filter(path -> !environment.fileExists(path))

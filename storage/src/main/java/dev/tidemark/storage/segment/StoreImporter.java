@@ -136,10 +136,9 @@ public final class StoreImporter {
     owner.sync();
     store.checkpointLock.lock();
     try {
-      for (Segment segment : store.segments.getSegments()) {
+      for (Segment segment : store.segments.listNeededSegments(store.horizonTid)) {
         FileStatus status = store.disk.findStatus(segment.getPath());
-        if ((segment.liveBytes > 0 || segment.supersededTid > store.horizonTid)
-            && segment.isSynced(segment.sizeBytes - 1)
+        if (segment.isSynced(segment.sizeBytes - 1)
             && (status == null ? 0 : status.sizeBytes()) < segment.sizeBytes) {
           throw new DamagedRecordException(
               "Another process deleted or changed " + segment.getPath() + " during the copy");

@@ -55,28 +55,38 @@ public final class StoreVerifier {
    * @throws DamagedRecordException if the manifest or the index is damaged
    */
   public static Report inspectStore(Path directory, Runnable cancellationCheck) throws IOException {
+    return inspectStore(directory, /* readsSegments= */ true, cancellationCheck);
+  }
+
+  /** Unless {@code readsSegments}, the caller has verified every segment file that exists. */
+  static Report inspectStore(Path directory, boolean readsSegments, Runnable cancellationCheck)
+      throws IOException {
     Manifest manifest = Manifest.readFrom(Disk.SYSTEM, directory);
     try (StoreState store =
             new StoreState(StoreEnvironment.SYSTEM, directory, SegmentSettings.DEFAULT, manifest);
         Arena arena = Arena.ofConfined()) {
       MemorySegment scratchPage = arena.allocate(IndexPage.PAGE_BYTES);
       for (IndexPage.State page : manifest.pages()) {
+        cancellationCheck.run();
         store.indexFiles.readPage(page, () -> scratchPage);
       }
       long intactTid = manifest.historyFloorTid();
       IntSet damagedSegmentIds = new IntOpenHashSet();
-      for (Segment segment : store.segments.getSegments()) {
+      for (var entry : store.segments.computeRetentionTids().entrySet()) {
         cancellationCheck.run();
+        Segment segment = entry.getKey();
         boolean missing = Files.notExists(segment.getPath());
-        if (missing && segment.liveBytes == 0) {
-          // A manifest also lists empty segments, which have no file, and reclaimed ones.
-          intactTid = Math.max(intactTid, segment.supersededTid);
-        } else if (missing || !scanSegment(segment)) {
+        if (missing && entry.getValue() <= store.lastTid) {
+          // A manifest also lists reclaimed segments.
+          intactTid = Math.max(intactTid, entry.getValue());
+        } else if (missing || (readsSegments && !scanSegment(segment))) {
           damagedSegmentIds.add(segment.id);
           intactTid = store.lastTid;
         }
       }
-      return new Report(intactTid, listDamagedOids(store, damagedSegmentIds));
+      boolean loadsRecords = readsSegments || !damagedSegmentIds.isEmpty();
+      return new Report(
+          intactTid, loadsRecords ? listDamagedOids(store, damagedSegmentIds) : new long[0]);
     }
   }
 

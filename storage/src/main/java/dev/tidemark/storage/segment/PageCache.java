@@ -1,7 +1,6 @@
-package dev.tidemark.benchmark.setup;
+package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.io.Disk;
-import dev.tidemark.storage.segment.Libc;
 import dev.tidemark.storage.segment.Libc.CFunction;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -20,13 +19,20 @@ public final class PageCache {
   /** Syncs and evicts the files below {@code root}, except those that are deleted meanwhile. */
   public static void evictFiles(Path root) throws IOException {
     for (Path file : Disk.SYSTEM.listFiles(root)) {
-      try (Arena arena = Arena.ofConfined()) {
-        long descriptor = OPEN.call(Libc.allocatePath(arena, file), O_RDONLY);
-        if (descriptor >= 0) {
-          FDATASYNC.call(descriptor);
-          FADVISE.call(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-          Libc.closeDescriptor(descriptor);
-        }
+      evictFile(file);
+    }
+  }
+
+  /**
+   * Syncs and evicts {@code file}, if it exists, so that its next read shows what the device has.
+   */
+  public static void evictFile(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      long descriptor = OPEN.call(Libc.allocatePath(arena, file), O_RDONLY);
+      if (descriptor >= 0) {
+        FDATASYNC.call(descriptor);
+        FADVISE.call(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+        Libc.closeDescriptor(descriptor);
       }
     }
   }
