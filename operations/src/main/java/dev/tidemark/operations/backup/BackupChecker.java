@@ -7,6 +7,7 @@ import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,14 +52,43 @@ final class BackupChecker implements AutoCloseable {
     repository = writer.getRepository();
   }
 
+  static boolean isDamage(RuntimeException failure) {
+    CommandException expected = Failures.classify(failure);
+    return expected != null && expected.getExitCode() == ExitCode.CORRUPTION;
+  }
+
   static CommandException addAdvice(CommandException failure) {
     return failure.getExitCode() != ExitCode.CORRUPTION
         ? failure
         : new CommandException(
             ExitCode.CORRUPTION,
             failure.getMessage()
-                + ". The backup cannot be restored completely; start one in a new directory or prefix",
+                + ". The backup may not restore every point; start one in a new directory or prefix",
             failure);
+  }
+
+  /** Reads the files of {@code base}, and the increments without which it restores no TID. */
+  static void verifyBase(Repository repository, BackupManifest manifest, Base base)
+      throws IOException {
+    try {
+      List<ArchiveFile> files = BackupManifest.listBaseFiles(repository, base.files());
+      Progress progress =
+          new Progress("Verifying", files.stream().mapToLong(ArchiveFile::sizeBytes).sum());
+      var _ =
+          Workers.mapItems(
+              files,
+              file -> {
+                repository.verifyFile(file, progress::advance);
+                return file;
+              });
+      for (Increment increment : manifest.readIncrements(repository, base.lastTid())) {
+        if (increment.afterTid() < base.computeReplayTid()) {
+          increment.forEachCommit(repository, _ -> {});
+        }
+      }
+    } catch (CommandException damage) {
+      throw addAdvice(damage);
+    }
   }
 
   /** Reads whole files until they reach {@code minBytes}. Files that are due remain so. */

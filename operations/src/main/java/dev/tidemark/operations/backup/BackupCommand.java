@@ -63,7 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "With --follow, compare all checksums before adding commits, not meanwhile.")
+      description =
+          "With --follow, compare all checksums before the first result, not in the background.")
   private boolean verify;
 
   @Override

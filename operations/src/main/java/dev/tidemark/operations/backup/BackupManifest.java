@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The manifest of a backup: copies of one server's files, and one chain of commits that begins at
- * or before the oldest copy.
+ * or before the last commit in the oldest copy's store.
  *
  * @param writer see {@link ManifestWriter}
  * @param bases the oldest first; empty until the first is complete
@@ -153,12 +153,16 @@ public record BackupManifest(
     return bases.getFirst();
   }
 
-  /** Returns the base from which {@code targetTid} needs the shortest replay. */
-  Base selectBase(long targetTid) {
-    return bases.reversed().stream()
-        .filter(base -> base.computeReplayTid() <= targetTid)
-        .findFirst()
-        .orElseGet(this::getOldestBase);
+  /**
+   * Returns the bases from which {@code targetTid} can be restored: first those that need a replay,
+   * the shortest first, and then those whose history has it.
+   */
+  List<Base> listUsableBases(long targetTid) {
+    return Stream.concat(
+            bases.reversed().stream().filter(base -> base.computeReplayTid() <= targetTid),
+            bases.stream().filter(base -> base.firstTid() <= targetTid))
+        .distinct()
+        .toList();
   }
 
   /** Returns the increments that end after {@code afterTid}. */
@@ -214,6 +218,16 @@ public record BackupManifest(
   BackupManifest addBase(Base base) {
     return withBases(
         Stream.concat(bases.stream(), Stream.of(base)).toList(), PagedList.createEmpty());
+  }
+
+  /**
+   * Makes the files of the newest base pending again if the increments have not reached it, since
+   * its commits may be of another history. A run of release 0.4 could end in that state.
+   */
+  BackupManifest removeUnreachedBase() {
+    return bases.isEmpty() || bases.getLast().lastTid() <= position.tid()
+        ? this
+        : withBases(bases.subList(0, bases.size() - 1), bases.getLast().files());
   }
 
   BackupManifest withIncrements(PagedList<Increment> newIncrements) {

@@ -3,6 +3,8 @@ package dev.tidemark.operations.backup;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.backup.BaseCopier.CopiedBase;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -13,17 +15,20 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates or extends a backup. While another thread copies a base, the increments continue, so no
- * pin has to outlast the copy. One thread uses it.
+ * Creates or extends a backup. Every step whose time grows with the backup runs on another thread
+ * while the increments continue, so no pin has to outlast it. One thread uses it.
  */
 final class BackupWriter implements AutoCloseable {
   static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
@@ -49,6 +54,15 @@ final class BackupWriter implements AutoCloseable {
   private Duration baseRetryInterval = FOLLOW_INTERVAL;
   private boolean hasCompletedUpdate;
 
+  /** Whether the first check has passed. No success is reported before. */
+  private boolean isPrepared;
+
+  /** The bases that were read whole since the end of the previous update. */
+  private final Set<Base> verifiedBases = new HashSet<>();
+
+  /** A base that waits for the increments to reach it. */
+  private @Nullable CopiedBase copiedBase;
+
   BackupWriter(Cluster cluster, List<String> addresses, ManifestWriter writer, Schedule schedule) {
     this.cluster = cluster;
     this.writer = writer;
@@ -66,31 +80,42 @@ final class BackupWriter implements AutoCloseable {
    */
   void prepareBackup(boolean readsAllFiles) throws IOException {
     BackupManifest manifest = writer.findManifest();
-    if (manifest == null || manifest.bases().isEmpty()) {
-      increments.restartChain();
-    } else {
+    if (manifest != null && !manifest.bases().isEmpty()) {
       // Refuses another history before it changes anything.
       try (ReadTransaction latest = cluster.pinLatest()) {
         cluster.locate(manifest.position(), latest.getSnapshotTid());
       }
+      manifest = writer.updateManifest(BackupManifest::removeUnreachedBase);
     }
-    writer.deleteUnlistedFiles();
-    if (readsAllFiles) {
-      var _ = checker.checkDueFiles(Long.MAX_VALUE, Instant.now());
-    } else {
-      checker.checkFiles(BackupChecker.SAMPLE_BYTES);
+    if (manifest == null || manifest.bases().isEmpty()) {
+      increments.restartChain();
     }
+    runBesideIncrements(
+        () -> {
+          writer.deleteUnlistedFiles();
+          if (readsAllFiles) {
+            var _ = checker.checkDueFiles(Long.MAX_VALUE, Instant.now());
+            verifiedBases.addAll(writer.getManifest().bases());
+          } else {
+            checker.checkFiles(BackupChecker.SAMPLE_BYTES);
+          }
+        });
+    isPrepared = true;
   }
 
   /** Brings the backup up to every commit saved before this call. */
   BackupManifest updateBackup() throws IOException {
-    if (isBaseDue()) {
+    if (copiedBase == null && isBaseDue()) {
       copyBase();
     }
     addIncrements();
-    if (schedule.retention() != null) {
-      Retention.deleteExpiredFiles(writer, schedule.retention(), Instant.now());
+    Duration period = schedule.retention();
+    Instant now = Instant.now();
+    if (period != null && Retention.hasExpiredBase(writer.getManifest(), period, now)) {
+      Set<Base> bases = Set.copyOf(verifiedBases);
+      runBesideIncrements(() -> Retention.deleteExpiredFiles(writer, period, now, bases));
     }
+    verifiedBases.clear();
     return writer.getManifest();
   }
 
@@ -128,27 +153,43 @@ final class BackupWriter implements AutoCloseable {
   }
 
   private void copyBase() throws IOException {
-    if (!writer.getManifest().bases().isEmpty()) {
-      // A chain that cannot continue must not cost a whole copy first.
-      addIncrements();
-      writer.deleteUnlistedFiles();
-    }
     nextBaseNanos = System.nanoTime() + baseRetryInterval.toNanos();
     baseRetryInterval =
         Collections.min(List.of(baseRetryInterval.multipliedBy(2), MAX_BASE_RETRY_INTERVAL));
+    AtomicReference<@Nullable CopiedBase> copy = new AtomicReference<>();
+    runBesideIncrements(
+        () -> {
+          if (hasCompletedUpdate) {
+            writer.deleteUnlistedFiles();
+          }
+          copy.set(new BaseCopier(cluster, writer).copyBase());
+        });
+    copiedBase = copy.get();
+    nextBaseNanos = System.nanoTime();
+    baseRetryInterval = FOLLOW_INTERVAL;
+  }
+
+  /**
+   * Adds the increments first, since a chain that cannot continue must not cost all of {@code
+   * step}.
+   */
+  private void runBesideIncrements(Step step) throws IOException {
+    runIfAvailable(this::addIncrements);
     ExecutorService executor =
         Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("tidemark-backup-base").daemon().factory());
+            Thread.ofPlatform().name("tidemark-backup-files").daemon().factory());
     try {
-      Future<Base> copy = executor.submit(new BaseCopier(cluster, writer)::copyBase);
+      Future<?> task =
+          executor.submit(
+              () -> {
+                step.run();
+                return step;
+              });
       executor.shutdown();
       while (!executor.awaitTermination(FOLLOW_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         runIfAvailable(this::addIncrements);
       }
-      var _ = Workers.awaitResult(copy);
-      nextBaseNanos = System.nanoTime();
-      baseRetryInterval = FOLLOW_INTERVAL;
-      checker.checkFiles(0);
+      var _ = Workers.awaitResult(task);
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     } finally {
@@ -160,9 +201,33 @@ final class BackupWriter implements AutoCloseable {
     checker.checkNoDamage();
     long startNanos = System.nanoTime();
     increments.addIncrements();
-    if (writer.getManifest().canRestore()) {
+    if (copiedBase != null) {
+      listBase(copiedBase);
+      copiedBase = null;
+    }
+    if (isPrepared && writer.getManifest().canRestore()) {
       reporter.reportSuccess(startNanos);
     }
+  }
+
+  /**
+   * Lists a base only once the chain holds all its commits. Later runs compare only the chain's end
+   * with the cluster's history, so they could not tell that a base ahead of it was rolled back.
+   */
+  private void listBase(CopiedBase copy) throws IOException {
+    HistoryPosition chainEnd = writer.getManifest().position();
+    if (chainEnd.tid() < copy.end().tid()
+        || !cluster.locate(copy.end(), chainEnd.tid()).position().equals(chainEnd)) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "The cluster's history has changed since the base was copied at TID %s; repeat the command"
+              .formatted(copy.end().tid()));
+    }
+    // An earlier attempt may have failed after its write.
+    if (!writer.getManifest().bases().contains(copy.base())) {
+      writer.replacePendingFiles(manifest -> manifest.addBase(copy.base()));
+    }
+    verifiedBases.add(copy.base());
   }
 
   private interface Step {

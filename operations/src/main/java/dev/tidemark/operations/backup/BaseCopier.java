@@ -15,6 +15,7 @@ import dev.tidemark.server.backup.BackupProtocol.Export;
 import dev.tidemark.server.backup.BackupProtocol.ExportedFile;
 import dev.tidemark.server.backup.BackupProtocol.Inspection;
 import dev.tidemark.server.command.CommandException;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Text;
 import dev.tidemark.storage.segment.SegmentChecker;
 import dev.tidemark.transport.control.ControlClient;
@@ -29,25 +30,37 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a base to a backup by streaming one server's files, several at once. It verifies the records
- * of segments as they pass, and the server verifies the index. A repeated copy keeps the files that
- * the server still has.
+ * Copies a base into a backup by streaming one server's files, several at once. It verifies the
+ * records of segments as they pass, and the server verifies the index. A repeated copy keeps the
+ * files that the server still has.
  */
 final class BaseCopier {
   /** Smaller files are cheaper to copy again than to record one by one. */
   private static final long MIN_RECORDED_BYTES = 4 << 20;
 
   private static final int CHUNKS_IN_FLIGHT = 3;
+  private static final long RENEWAL_INTERVAL_SECONDS = 30;
+
+  /**
+   * A base that the manifest does not list yet.
+   *
+   * @param end the last commit that it holds or needs, in the history of the server that it copies
+   */
+  record CopiedBase(Base base, HistoryPosition end) {}
 
   private final Cluster cluster;
   private final ManifestWriter writer;
@@ -64,7 +77,7 @@ final class BaseCopier {
   }
 
   /** Copies the first server that has intact files. */
-  Base copyBase() {
+  CopiedBase copyBase() {
     return cluster.callAnyServer(
         server -> {
           try {
@@ -76,14 +89,22 @@ final class BaseCopier {
   }
 
   /** Copies a second time if {@code server} can repair the damage of the first copy. */
-  private Base copyServer(ControlClient server) throws IOException {
+  private CopiedBase copyServer(ControlClient server) throws IOException {
     for (boolean repaired = false; ; repaired = true) {
       HistoryPosition position = writer.getManifest().position();
       // Refuses another history, and lets the export reach the start of the increments.
       HistoryCommands.locate(server, position, position.tid());
       long timeMicros = Tids.fromInstant(Instant.now());
       Export export = BackupProtocol.createExport(server);
+      ScheduledExecutorService renewalTimer =
+          Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
       try {
+        var _ =
+            renewalTimer.scheduleWithFixedDelay(
+                () -> BackupProtocol.renewExport(server, export),
+                RENEWAL_INTERVAL_SECONDS,
+                RENEWAL_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
         // Asked after the export, so the files hold every version above this horizon.
         long horizonTid = HistoryCommands.locate(server, position, position.tid()).horizonTid();
         Inspection inspection =
@@ -95,13 +116,17 @@ final class BaseCopier {
                 "A superseded record is damaged or absent on the server, so the new base covers no TID below "
                     + inspection.intactTid());
           }
-          return commitBase(Math.max(horizonTid, inspection.intactTid()), export, timeMicros);
+          long firstTid = Math.max(horizonTid, inspection.intactTid());
+          Base base = new Base(firstTid, export.checkpointTid(), timeMicros, writeFileList());
+          long endTid = Math.max(base.computeReplayTid(), export.storeTid());
+          return new CopiedBase(base, HistoryCommands.locate(server, position, endTid).position());
         }
         // A cluster repairs one server's damaged record from another; a restored one could not.
         if (repaired || !NodeRepair.requestRepair(server, damagedOids)) {
           throw reportDamage("Object %s has a damaged current record".formatted(damagedOids[0]));
         }
       } finally {
+        Workers.stopExecutor(renewalTimer);
         BackupProtocol.releaseExport(server, export);
       }
       System.err.println("The server has repaired damaged records, so the backup copies it again");
@@ -174,32 +199,33 @@ final class BaseCopier {
   private Set<String> discardOtherFiles(List<ExportedFile> files) throws IOException {
     Map<String, String> versionsByPath =
         files.stream().collect(Collectors.toMap(ExportedFile::path, ExportedFile::version));
-    Map<String, Long> sizesByName = repository.getStorage().listFiles();
+    Predicate<BaseFile> isKept =
+        file -> file.version().equals(versionsByPath.get(file.path())) && isIntact(file.file());
     List<BaseFile> otherFiles =
-        storedFiles.stream()
-            .filter(
-                file ->
-                    !file.version().equals(versionsByPath.get(file.path()))
-                        || !isIntact(file.file(), sizesByName))
+        Workers.mapItems(
+                List.copyOf(storedFiles), file -> Optional.of(file).filter(isKept.negate()))
+            .stream()
+            .flatMap(Optional::stream)
             .toList();
     if (!otherFiles.isEmpty()) {
       storedFiles.removeAll(Set.copyOf(otherFiles));
       PagedList<BaseFile> keptFiles = writeFileList();
-      replacePendingFiles(manifest -> manifest.withBases(manifest.bases(), keptFiles));
+      writer.replacePendingFiles(manifest -> manifest.withBases(manifest.bases(), keptFiles));
       writer.deleteFiles(otherFiles.stream().map(BaseFile::file).toList());
     }
     return storedFiles.stream().map(BaseFile::path).collect(Collectors.toSet());
   }
 
-  /** Reading an object store again would cost as much as the copy. */
-  private boolean isIntact(ArchiveFile file, Map<String, Long> sizesByName) {
+  private boolean isIntact(ArchiveFile file) {
     try {
-      repository.checkSize(file, sizesByName.get(file.name()));
-      if (!repository.getStorage().isRemote()) {
-        repository.verifyFile(file, _ -> {});
-      }
+      repository.verifyFile(file, _ -> {});
       return true;
-    } catch (IOException | CommandException _) {
+    } catch (IOException _) {
+      return false;
+    } catch (CommandException failure) {
+      if (failure.getExitCode() != ExitCode.CORRUPTION) {
+        throw failure;
+      }
       return false;
     }
   }
@@ -233,20 +259,8 @@ final class BaseCopier {
     return intact;
   }
 
-  private Base commitBase(long firstTid, Export export, long timeMicros) throws IOException {
-    Base base = new Base(firstTid, export.checkpointTid(), timeMicros, writeFileList());
-    replacePendingFiles(manifest -> manifest.addBase(base));
-    return base;
-  }
-
   private PagedList<BaseFile> writeFileList() throws IOException {
     return PagedList.<BaseFile>createEmpty().addItems(repository, List.copyOf(storedFiles));
-  }
-
-  private void replacePendingFiles(ManifestWriter.Update update) throws IOException {
-    List<ArchiveFile> replacedPages = writer.getManifest().pendingFiles().pages();
-    writer.updateManifest(update);
-    writer.deleteFiles(replacedPages);
   }
 
   /** Reads one file in order, with several requests in flight. */

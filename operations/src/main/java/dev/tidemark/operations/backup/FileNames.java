@@ -16,6 +16,8 @@ final class FileNames {
               + "|commits-after-\\d+(-\\p{XDigit}{16}\\.cbor\\.zst|\\.cbor(\\.tmp)?)"
               + "|list-\\p{XDigit}{16}\\.cbor");
 
+  private static final Pattern PROBE_FILE = Pattern.compile("probe-\\p{XDigit}{16}");
+
   private FileNames() {}
 
   /** {@code path} is relative to a state directory. */
@@ -38,7 +40,16 @@ final class FileNames {
    * Returns whether a backup may have written {@code name}, and may delete it if it is unlisted.
    */
   static boolean isDataFile(String name) {
-    return DATA_FILE.matcher(name).matches();
+    return DATA_FILE.matcher(name).matches() || isProbeFile(name);
+  }
+
+  /** A writer creates and deletes such a file to test the storage. */
+  static String createProbeName() {
+    return "probe-" + createToken();
+  }
+
+  static boolean isProbeFile(String name) {
+    return PROBE_FILE.matcher(name).matches();
   }
 
   private static String createToken() {

@@ -16,6 +16,7 @@ import dev.tidemark.server.admin.CommitPages;
 import dev.tidemark.server.admin.HistoryCommands.Location;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Text;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
@@ -71,8 +72,11 @@ final class IncrementWriter implements AutoCloseable {
       cluster.locate(start, targetTid); // Refuses another history.
       Progress progress = new Progress("Adding commits", targetTid - start.tid());
       do {
+        writer.getCreationLock().lock();
         try (ReadTransaction _ = cluster.beginScan(writer.getManifest().position().tid())) {
           addIncrement(targetTid, progress);
+        } finally {
+          writer.getCreationLock().unlock();
         }
       } while (writer.getManifest().position().tid() < targetTid);
     } catch (IOException | RuntimeException failure) {
@@ -109,9 +113,6 @@ final class IncrementWriter implements AutoCloseable {
           return manifest.withEnd(kept.addItems(repository, List.of(added)), end);
         });
     progress.advance(added.lastTid() - start.tid(), added.file().sizeBytes());
-    if (!added.exact()) {
-      warnOfGap(added);
-    }
     if (extended && prefix != null) {
       writer.deleteFiles(List.of(prefix.file()));
     }
@@ -128,37 +129,58 @@ final class IncrementWriter implements AutoCloseable {
         : null;
   }
 
-  private static void warnOfGap(Increment increment) {
-    System.err.println(
-        "Warning: the commits between TIDs %s and %s cannot be restored, only those two ends, because the servers' history did not reach back to the previous run. Run more often, use --follow, or raise history.retention; 'tidemark status' shows how far history reaches"
-            .formatted(increment.afterTid(), increment.lastTid()));
-  }
-
-  /** Writes every version if any server still has them, or else those at {@code targetTid}. */
+  /**
+   * Writes every version if any server can still read them, or else those at {@code targetTid},
+   * with a warning.
+   */
   private Increment writeIncrement(
       @Nullable Increment prefix, HistoryPosition start, long targetTid) {
-    for (boolean exact : List.of(true, false)) {
-      var request = new CommitPages.Request(start, start.tid() + 1, 0, targetTid, exact);
-      try {
-        return cluster.callAnyServer(
-            server -> {
-              try {
-                return downloadIncrement(server, exact ? prefix : null, request);
-              } catch (IOException failure) {
-                throw new UncheckedIOException(failure);
-              }
-            });
-      } catch (ControlException refusal) {
-        if (refusal.getCode() != ErrorCode.SNAPSHOT_TOO_OLD
-            && refusal.getCode() != ErrorCode.CHANGES_EXPIRED) {
-          throw refusal;
-        }
+    String gapReason;
+    try {
+      return downloadFromAnyServer(prefix, start, targetTid, /* exact= */ true);
+    } catch (ControlException refusal) {
+      if (refusal.getCode() == ErrorCode.DAMAGED_RECORD) {
+        gapReason = "no server can read one of their versions: " + refusal.getMessage();
+      } else if (isExpiry(refusal)) {
+        gapReason =
+            "the servers' history did not reach back to the previous run. Run more often, use --follow, or raise history.retention; 'tidemark status' shows how far history reaches";
+      } else {
+        throw refusal;
       }
     }
-    throw new CommandException(
-        ExitCode.FAILURE,
-        "The servers no longer hold the changes after TID %s; start a backup in a new directory or prefix"
-            .formatted(start.tid()));
+    try {
+      Increment increment = downloadFromAnyServer(null, start, targetTid, /* exact= */ false);
+      System.err.println(
+          "Warning: the commits between TIDs %s and %s cannot be restored, only those two ends, because %s"
+              .formatted(increment.afterTid(), increment.lastTid(), Text.escape(gapReason)));
+      return increment;
+    } catch (ControlException refusal) {
+      if (!isExpiry(refusal)) {
+        throw refusal;
+      }
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "The servers no longer hold the changes after TID %s; start a backup in a new directory or prefix"
+              .formatted(start.tid()));
+    }
+  }
+
+  private static boolean isExpiry(ControlException refusal) {
+    return refusal.getCode() == ErrorCode.SNAPSHOT_TOO_OLD
+        || refusal.getCode() == ErrorCode.CHANGES_EXPIRED;
+  }
+
+  private Increment downloadFromAnyServer(
+      @Nullable Increment prefix, HistoryPosition start, long targetTid, boolean exact) {
+    var request = new CommitPages.Request(start, start.tid() + 1, 0, targetTid, exact);
+    return cluster.callAnyServer(
+        server -> {
+          try {
+            return downloadIncrement(server, prefix, request);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
   }
 
   private Increment downloadIncrement(

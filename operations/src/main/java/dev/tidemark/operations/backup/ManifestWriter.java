@@ -5,6 +5,7 @@ import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.backup.BackupManifest.WriterLease;
 import dev.tidemark.operations.repository.BackupStorage;
 import dev.tidemark.operations.repository.BackupStorage.Revision;
+import dev.tidemark.operations.repository.BackupStorage.Upload;
 import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
@@ -12,12 +13,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ final class ManifestWriter implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(1500);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int DELETE_CONCURRENCY = 16;
+  private static final String UNMATCHED_TAG = '"' + "0".repeat(32) + '"';
 
   /** Computes the next manifest. It may write pages. */
   interface Update {
@@ -54,6 +59,10 @@ final class ManifestWriter implements AutoCloseable {
   private final ScheduledExecutorService renewalTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tidemark-backup-lease").daemon().factory());
+
+  /** Held from the creation of a file until the manifest lists it. Fair, for the cleanup's sake. */
+  private final Lock creationLock = new ReentrantLock(true);
+
   private volatile @Nullable BackupManifest manifest;
   private volatile @Nullable CheckPosition newCheckPosition;
   private @Nullable String tag;
@@ -71,16 +80,36 @@ final class ManifestWriter implements AutoCloseable {
       revision = storage.isRemote() ? awaitLease(revision) : revision;
       manifest = BackupManifest.decode(repository, revision);
       tag = revision.tag();
-    } else if (storage.isRemote() && !storage.listFiles().isEmpty()) {
+    } else if (storage.isRemote()
+        && !storage.listFiles().keySet().stream().allMatch(FileNames::isProbeFile)) {
       throw new CommandException(
           ExitCode.IN_USE,
           storage.formatLocation("") + " is not empty and has no " + Repository.MANIFEST);
     }
     if (storage.isRemote()) {
+      checkConditionalWrites();
       long intervalMillis = POLL_INTERVAL.toMillis();
       var _ =
           renewalTimer.scheduleWithFixedDelay(
               this::renewLease, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * A store that ignores the conditions of writes would let two writers delete each other's files.
+   */
+  private void checkConditionalWrites() throws IOException {
+    String name = FileNames.createProbeName();
+    var _ = storage.tryReplaceFile(name, new byte[] {0}, null);
+    boolean ignoresCondition =
+        storage.tryReplaceFile(name, new byte[] {1}, null) != null
+            || storage.tryReplaceFile(name, new byte[] {2}, UNMATCHED_TAG) != null;
+    storage.deleteFile(name);
+    if (ignoresCondition) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "The object store of %s ignores If-Match or If-None-Match, so it cannot exclude a second writer of the backup"
+              .formatted(storage.formatLocation("")));
     }
   }
 
@@ -160,6 +189,8 @@ final class ManifestWriter implements AutoCloseable {
     tag = newTag;
     manifest = leased;
     lastWriteNanos = System.nanoTime();
+    // Files are deleted, and a run succeeds, on the evidence of this manifest.
+    var _ = BackupManifest.readFrom(repository);
   }
 
   private synchronized void renewLease() {
@@ -172,13 +203,29 @@ final class ManifestWriter implements AutoCloseable {
     }
   }
 
+  /** A thread that writes files beside {@link #updateBetweenCreations} must hold this lock. */
+  Lock getCreationLock() {
+    return creationLock;
+  }
+
+  /** Updates the manifest while no other thread has a file that is not listed yet. */
+  BackupManifest updateBetweenCreations(Update update) throws IOException {
+    creationLock.lock();
+    try {
+      return updateManifest(update);
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
   /**
-   * Takes the lease, and deletes what interrupted writes have left. No other thread of this process
-   * may be writing files.
+   * Takes the lease, and deletes what interrupted writes have left. It deletes only what it has
+   * listed before its write of the manifest, since a later writer's files follow that write.
    */
   void deleteUnlistedFiles() throws IOException {
     Set<String> names = new HashSet<>(storage.listFiles().keySet());
-    BackupManifest written = updateManifest(present -> present);
+    List<Upload> uploads = storage.listUploads();
+    BackupManifest written = updateBetweenCreations(present -> present);
     try {
       written.listFiles(repository).forEach(file -> names.remove(file.name()));
       BackupManifest.listBaseFiles(repository, written.pendingFiles())
@@ -187,7 +234,21 @@ final class ManifestWriter implements AutoCloseable {
       throw BackupChecker.addAdvice(failure);
     }
     deleteNames(names.stream().filter(FileNames::isDataFile));
-    storage.discardUploads(FileNames::isDataFile);
+    for (Upload upload : uploads) {
+      if (FileNames.isDataFile(upload.getName())) {
+        upload.abortUpload();
+      }
+    }
+  }
+
+  /**
+   * Applies {@code update}, which replaces the list of pending files, and deletes that list's
+   * pages.
+   */
+  void replacePendingFiles(Update update) throws IOException {
+    List<ArchiveFile> replacedPages = getManifest().pendingFiles().pages();
+    updateManifest(update);
+    deleteFiles(replacedPages);
   }
 
   /** Deletes files that the last written manifest has dropped, or never listed. */
@@ -222,10 +283,15 @@ final class ManifestWriter implements AutoCloseable {
         if (holdsLease && storage.isRemote()) {
           writeManifest(getManifest(), "");
         }
-      } catch (IOException | RuntimeException _) {
-        // The lease expires.
+      } catch (IOException | RuntimeException failure) {
+        // The lease expires by itself, but a damaged manifest must not end with success.
+        if (failure instanceof CommandException error
+            && error.getExitCode() == ExitCode.CORRUPTION) {
+          throw error;
+        }
+      } finally {
+        holdsLease = false;
       }
-      holdsLease = false;
     }
   }
 }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -80,11 +81,13 @@ public final class MergeCommand implements Callable<Integer> {
         writer.deleteUnlistedFiles();
         long lastTid = writer.getManifest().position().tid();
         StoredCommit lastCommit = findLastUnmergedCommit(repository, writer.getManifest());
-        if (lastCommit != null) {
-          mergeIncrements(writer, lastCommit);
+        if (lastCommit == null || !tryMergeIncrements(writer, lastCommit)) {
+          BackupManifest manifest = writer.getManifest();
+          BackupChecker.verifyBase(repository, manifest, manifest.bases().getLast());
         }
         if (retention != null) {
-          Retention.deleteExpiredFiles(writer, retention, Instant.now());
+          Set<Base> verifiedBases = Set.of(writer.getManifest().bases().getLast());
+          Retention.deleteExpiredFiles(writer, retention, Instant.now(), verifiedBases);
         }
         output.printResult(
             new Result(writer.getManifest().getOldestBase().firstTid(), lastTid),
@@ -109,7 +112,9 @@ public final class MergeCommand implements Callable<Integer> {
     return null;
   }
 
-  private void mergeIncrements(ManifestWriter writer, StoredCommit lastCommit) throws IOException {
+  /** Returns false if the newest base is ahead of the increments. */
+  private boolean tryMergeIncrements(ManifestWriter writer, StoredCommit lastCommit)
+      throws IOException {
     Repository repository = writer.getRepository();
     BackupManifest manifest = writer.getManifest();
     long lastTid = manifest.position().tid();
@@ -120,15 +125,17 @@ public final class MergeCommand implements Callable<Integer> {
       Disk.SYSTEM.deleteTree(state.path());
       try {
         StateRestorer restorer = new StateRestorer(repository, manifest, lastTid);
-        if (restorer.restoreStore(state).lastCommitTid() > lastTid) {
-          return; // The base is ahead of the increments, and a later replay would skip what was
-          // rewound.
+        StateRestorer.RestoredStore store = restorer.restoreStore(state);
+        store.checkNoDamage("No base was added");
+        if (store.lastCommitTid() > lastTid) {
+          return false; // A later replay would skip what was rewound.
         }
         writeChangeLog(state, lastCommit, manifest.position());
         Base base =
             new Base(lastTid, lastTid, manifest.updateTimeMicros(), uploadFiles(repository, state));
         writer.updateManifest(present -> present.addBase(base));
         writer.deleteFiles(BackupManifest.listBaseFiles(repository, manifest.pendingFiles()));
+        return true;
       } finally {
         Disk.SYSTEM.deleteTree(directory);
       }

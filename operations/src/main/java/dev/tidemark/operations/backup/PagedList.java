@@ -42,6 +42,10 @@ record PagedList<T>(List<ArchiveFile> pages, List<T> tail) {
     return new PagedList<>(newPages, List.copyOf(rest));
   }
 
+  PagedList<T> skipPages(int pageCount) {
+    return new PagedList<>(pages.subList(pageCount, pages.size()), tail);
+  }
+
   PagedList<T> removeLastItem() {
     return new PagedList<>(pages, tail.subList(0, tail.size() - 1));
   }

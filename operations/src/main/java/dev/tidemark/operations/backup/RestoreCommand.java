@@ -111,6 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
       output.printResult(
           new Result(targetTid, store.replayedBytes(), store.replayTime().toMillis() / 1000.0),
           () -> "Restored through TID %s. %s".formatted(targetTid, formatStartInstruction()));
+      store.checkNoDamage("All other objects are restored");
     }
     return ExitCode.SUCCESS.getCode();
   }

@@ -7,7 +7,6 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.storage.ChangeLogFiles;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -26,10 +25,12 @@ final class RestoreTarget implements AutoCloseable {
   private final Repository repository;
   private final BackupManifest manifest;
   private final long firstTid;
+
+  /** The last TID for which the base's change log is read. The increments have all later ones. */
   private final long baseTid;
+
   private final List<Increment> increments;
-  private final BaseChangeLog changeLog;
-  private final ChangeLogFiles baseChanges;
+  private final BaseChangeLog baseChanges;
 
   /** The last commit that has no time but its TID. */
   private long lastVersion1Tid;
@@ -39,15 +40,16 @@ final class RestoreTarget implements AutoCloseable {
     this.repository = repository;
     this.manifest = manifest;
     firstTid = base.firstTid();
-    baseTid = base.lastTid();
-    increments = manifest.readIncrements(repository, baseTid);
-    changeLog = new BaseChangeLog(repository, base);
-    baseChanges = changeLog.getFiles();
+    increments = manifest.readIncrements(repository, base.lastTid());
+    long chainStartTid =
+        increments.isEmpty() ? manifest.position().tid() : increments.getFirst().afterTid();
+    baseTid = Math.max(base.lastTid(), chainStartTid);
+    baseChanges = new BaseChangeLog(repository, base);
   }
 
   @Override
   public void close() {
-    changeLog.close();
+    baseChanges.close();
   }
 
   long findTid(String text) throws IOException {
@@ -85,7 +87,7 @@ final class RestoreTarget implements AutoCloseable {
     if (inexact) {
       return;
     }
-    if (baseChanges.getFloorTid() == 0 && !hasCommit(0, tid)) {
+    if (baseChanges.hasFirstCommit() && !hasCommit(0, tid)) {
       throw createTidRefusal(tid, "it precedes the database's first commit");
     }
     if (tid - firstTid > MAX_TID_DISTANCE
@@ -147,7 +149,7 @@ final class RestoreTarget implements AutoCloseable {
                   commit.record().getClientMicros());
               return true;
             });
-    if (!intact || baseChanges.getLastTid() < baseTid) {
+    if (!intact || !baseChanges.reachesTid(baseTid)) {
       target.addCommit(baseTid, CommitTime.UNKNOWN, 0);
     }
     for (Increment increment : increments) {

@@ -8,48 +8,90 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Deletes the bases and increments that no restore to a time in the retention period needs. */
+/**
+ * Deletes the bases and increments that no restore to a time in the retention period needs, but
+ * only after the base that replaces them has been read.
+ */
 final class Retention {
   private Retention() {}
 
-  static void deleteExpiredFiles(ManifestWriter writer, Duration period, Instant now)
+  static boolean hasExpiredBase(BackupManifest manifest, Duration period, Instant now) {
+    return findOldestNeededIndex(manifest, period, now) > 0;
+  }
+
+  /**
+   * Only the increments may change meanwhile.
+   *
+   * @param verifiedBases those that the caller has just read whole, with the increments
+   */
+  static void deleteExpiredFiles(
+      ManifestWriter writer, Duration period, Instant now, Set<Base> verifiedBases)
       throws IOException {
-    long startMicros = Tids.fromInstant(now) - TimeUnit.MICROSECONDS.convert(period);
-    if (findOldestNeededIndex(writer.getManifest(), startMicros) == 0) {
+    BackupManifest start = writer.getManifest();
+    int index = findOldestNeededIndex(start, period, now);
+    if (index == 0) {
       return;
     }
     Repository repository = writer.getRepository();
+    Base successor = start.bases().get(index);
+    if (!verifiedBases.contains(successor)) {
+      BackupChecker.verifyBase(repository, start, successor);
+    }
     List<ArchiveFile> expiredFiles = new ArrayList<>();
-    writer.updateManifest(
-        manifest -> {
-          List<Base> bases = manifest.bases();
-          int index = findOldestNeededIndex(manifest, startMicros);
-          for (Base base : bases.subList(0, index)) {
-            expiredFiles.addAll(BackupManifest.listBaseFiles(repository, base.files()));
-          }
-          List<Increment> expired = new ArrayList<>();
-          PagedList<Increment> kept =
-              manifest
-                  .increments()
-                  .removePrefix(
-                      repository,
-                      Increment.class,
-                      increment -> increment.lastTid() <= bases.get(index).lastTid(),
-                      expired);
-          expired.forEach(increment -> expiredFiles.add(increment.file()));
-          List<ArchiveFile> pages = manifest.increments().pages();
-          expiredFiles.addAll(pages.subList(0, pages.size() - kept.pages().size()));
-          return manifest
-              .withBases(bases.subList(index, bases.size()), manifest.pendingFiles())
-              .withIncrements(kept);
-        });
+    for (Base base : start.bases().subList(0, index)) {
+      expiredFiles.addAll(BackupManifest.listBaseFiles(repository, base.files()));
+    }
+    // The pages are read before the update, which delays the increments.
+    List<ArchiveFile> pages = start.increments().pages();
+    int expiredPageCount =
+        pages.size()
+            - removeIncrements(
+                    repository, new PagedList<>(pages, List.of()), successor, expiredFiles)
+                .pages()
+                .size();
+    writer.updateBetweenCreations(
+        manifest ->
+            manifest
+                .withBases(
+                    manifest.bases().subList(index, manifest.bases().size()),
+                    manifest.pendingFiles())
+                .withIncrements(
+                    removeIncrements(
+                        repository,
+                        manifest.increments().skipPages(expiredPageCount),
+                        successor,
+                        expiredFiles)));
     writer.deleteFiles(expiredFiles);
   }
 
+  /**
+   * Removes the increments before {@code successor}, and adds their files to {@code removedFiles}.
+   */
+  private static PagedList<Increment> removeIncrements(
+      Repository repository,
+      PagedList<Increment> increments,
+      Base successor,
+      List<ArchiveFile> removedFiles)
+      throws IOException {
+    List<Increment> removed = new ArrayList<>();
+    PagedList<Increment> kept =
+        increments.removePrefix(
+            repository,
+            Increment.class,
+            increment -> increment.lastTid() <= successor.lastTid(),
+            removed);
+    removed.forEach(increment -> removedFiles.add(increment.file()));
+    List<ArchiveFile> pages = increments.pages();
+    removedFiles.addAll(pages.subList(0, pages.size() - kept.pages().size()));
+    return kept;
+  }
+
   /** Returns the newest base from before the period that the increments have reached, or 0. */
-  private static int findOldestNeededIndex(BackupManifest manifest, long startMicros) {
+  private static int findOldestNeededIndex(BackupManifest manifest, Duration period, Instant now) {
+    long startMicros = Tids.fromInstant(now) - TimeUnit.MICROSECONDS.convert(period);
     int neededIndex = 0;
     for (Base base : manifest.bases().stream().skip(1).toList()) {
       if (base.timeMicros() > startMicros || base.computeReplayTid() > manifest.position().tid()) {

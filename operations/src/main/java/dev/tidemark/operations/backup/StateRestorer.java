@@ -1,26 +1,26 @@
 package dev.tidemark.operations.backup;
 
-import dev.tidemark.base.io.DurableFiles;
-import dev.tidemark.operations.Progress;
-import dev.tidemark.operations.backup.Base.BaseFile;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.operations.repository.Repository;
-import dev.tidemark.operations.repository.SyncedFiles;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Text;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
-import dev.tidemark.storage.MirroredFiles;
+import dev.tidemark.storage.segment.ExportInspector;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import dev.tidemark.storage.segment.StoreVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -32,15 +32,37 @@ final class StateRestorer {
    * @param checkpoint that of the base
    * @param lastCommitTid the store's last TID
    * @param replayedBytes the size of the commits from increments
+   * @param damagedOids the objects that are unreadable in it
    */
   record RestoredStore(
-      ReplicatedState checkpoint, long lastCommitTid, long replayedBytes, Duration replayTime) {}
+      Base base,
+      ReplicatedState checkpoint,
+      long lastCommitTid,
+      long replayedBytes,
+      Duration replayTime,
+      long[] damagedOids) {
+    /** {@code outcome} ends the error message. */
+    void checkNoDamage(String outcome) {
+      if (damagedOids.length > 0) {
+        throw new CommandException(
+            ExitCode.CORRUPTION,
+            "%s, and no base has them all. %s".formatted(formatDamage(), outcome));
+      }
+    }
+
+    private String formatDamage() {
+      return "%s objects were already damaged when their base was copied, first object %s"
+          .formatted(damagedOids.length, damagedOids[0]);
+    }
+  }
 
   private final Repository repository;
   private final BackupManifest manifest;
   private final long targetTid;
-  private final Base base;
   private final RestoreCounter counter;
+
+  /** Every replay up to the target from an older base would need that increment too. */
+  private boolean hasDamagedIncrement;
 
   StateRestorer(Repository repository, BackupManifest manifest, long targetTid) {
     long firstTid = manifest.getOldestBase().firstTid();
@@ -52,7 +74,6 @@ final class StateRestorer {
     this.repository = repository;
     this.manifest = manifest;
     this.targetTid = targetTid;
-    base = manifest.selectBase(targetTid);
     counter = new RestoreCounter(repository.getStorage());
   }
 
@@ -63,7 +84,7 @@ final class StateRestorer {
   /** Makes {@code state} the start of a new cluster. */
   RestoredStore restoreInto(StateDirectory state) throws IOException {
     RestoredStore store = restoreStore(state);
-    checkTargetIsNotAbandoned(store.checkpoint());
+    checkTargetIsNotAbandoned(store.base(), store.checkpoint());
     state.startNewCluster(
         store.checkpoint(),
         new DataEnd(
@@ -76,36 +97,91 @@ final class StateRestorer {
     return store;
   }
 
-  /** Gives {@code state} a synced store at the target, and the checkpoint of the base. */
+  /**
+   * Gives {@code state} a synced store at the target, and the checkpoint of its base. That is the
+   * first base whose result is intact, or else the one whose result has the fewest damaged objects.
+   */
   RestoredStore restoreStore(StateDirectory state) throws IOException {
+    List<RestoredStore> damagedStores = new ArrayList<>();
+    List<RuntimeException> failures = new ArrayList<>();
+    RestoredStore present = null;
+    for (Base base : manifest.listUsableBases(targetTid)) {
+      if (hasDamagedIncrement && base.lastTid() < targetTid) {
+        continue;
+      }
+      String reason;
+      try {
+        present = restoreFromBase(base, state);
+        if (present.damagedOids().length == 0) {
+          return present;
+        }
+        damagedStores.add(present);
+        reason = present.formatDamage();
+      } catch (RuntimeException failure) {
+        if (!BackupChecker.isDamage(failure)) {
+          throw failure;
+        }
+        present = null;
+        failures.add(failure);
+        reason = String.valueOf(failure.getMessage());
+      }
+      System.err.println(
+          "Warning: the base at TID %s gives no intact result: %s"
+              .formatted(base.lastTid(), Text.escape(reason)));
+    }
+    RestoredStore best =
+        damagedStores.stream()
+            .min(Comparator.comparingInt(store -> store.damagedOids().length))
+            .orElseThrow(failures::getFirst);
+    return best.equals(present) ? best : restoreFromBase(best.base(), state);
+  }
+
+  private RestoredStore restoreFromBase(Base base, StateDirectory state) throws IOException {
     List<Increment> increments =
         manifest.readIncrements(repository, base.lastTid()).stream()
             .filter(increment -> increment.afterTid() < targetTid)
             .toList();
-    copyBaseFiles(state);
+    Disk.SYSTEM.deleteTree(state.path());
+    boolean hasIntactSegments = new BaseDownload(repository, state).copyFiles(base);
     ReplicatedState checkpoint = state.readCheckpoint(manifest.position().databaseId());
     FormatLevelException.checkLevel("The backup", checkpoint.getFormatLevel(), FormatLevels.MAX);
-    try (SegmentObjectStore store = SegmentObjectStore.open(state.getObjectsDirectory())) {
+    Path objects = state.getObjectsDirectory();
+    long lastTid;
+    long replayedBytes = 0;
+    Duration replayTime;
+    try (SegmentObjectStore store = SegmentObjectStore.open(objects)) {
       long startNanos = System.nanoTime();
-      long replayedBytes = 0;
       if (targetTid < store.getLastTid()) {
         store.rewindTo(targetTid);
       } else if (targetTid > store.getLastTid() && !increments.isEmpty()) {
         checkTargetIsExact(increments.getLast(), store.getLastTid());
-        replayedBytes =
-            new IncrementReplay(repository, store, targetTid).replayIncrements(increments);
+        replayedBytes = replayIncrements(store, increments);
       }
       store.sync();
-      return new RestoredStore(
-          checkpoint,
-          store.getLastTid(),
-          replayedBytes,
-          Duration.ofNanos(System.nanoTime() - startNanos));
+      lastTid = store.getLastTid();
+      replayTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+    // The checksums of the backup's files also match a copy of a damaged store.
+    StoreVerifier.Report report =
+        hasIntactSegments
+            ? ExportInspector.inspectIndex(objects, () -> {})
+            : StoreVerifier.inspectStore(objects, () -> {});
+    return new RestoredStore(
+        base, checkpoint, lastTid, replayedBytes, replayTime, report.damagedOids());
+  }
+
+  private long replayIncrements(SegmentObjectStore store, List<Increment> increments)
+      throws IOException {
+    try {
+      return new IncrementReplay(repository, store, targetTid).replayIncrements(increments);
+    } catch (CommandException failure) {
+      hasDamagedIncrement = true;
+      throw failure;
     }
   }
 
   /** The history of a cluster that was recovered in place spans the TIDs of its lost commits. */
-  private void checkTargetIsNotAbandoned(ReplicatedState checkpoint) {
+  private void checkTargetIsNotAbandoned(Base base, ReplicatedState checkpoint) {
     for (Ancestor ancestor : checkpoint.getClusterIdentity().ancestors()) {
       // A time selects firstTid, which need not be a commit's, if the database was idle.
       if (Math.max(ancestor.lastSharedTid(), base.firstTid()) < targetTid
@@ -125,32 +201,6 @@ final class StateRestorer {
           "--to: the backup has only the two ends of "
               + formatRange(Math.max(last.afterTid(), storeTid), last.lastTid()));
     }
-  }
-
-  private void copyBaseFiles(StateDirectory state) throws IOException {
-    List<BaseFile> files =
-        base.readFiles(repository).stream()
-            .filter(file -> isNeeded(state, state.path().resolve(file.path())))
-            .sorted(Comparator.comparingLong(file -> -file.file().sizeBytes()))
-            .toList();
-    DurableFiles.createDirectories(state.getObjectsDirectory());
-    Progress progress =
-        new Progress("Restoring", files.stream().mapToLong(file -> file.file().sizeBytes()).sum());
-    var _ =
-        Workers.mapItems(
-            files,
-            file -> {
-              SyncedFiles.writeFile(
-                  state.path().resolve(file.path()),
-                  output -> repository.copyFile(file.file(), output, progress::advance));
-              return file;
-            });
-  }
-
-  private static boolean isNeeded(StateDirectory state, Path file) {
-    return file.startsWith(state.getObjectsDirectory())
-        || file.equals(state.getCheckpointFile())
-        || file.equals(MirroredFiles.getMirror(state.getCheckpointFile()));
   }
 
   private static String formatRange(long firstTid, long lastTid) {

@@ -4,13 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a backup, in a directory or under a prefix of an S3 bucket. Names are relative and
- * use slashes. A write is durable when it returns. Thread-safe.
+ * use slashes. A write is durable when it returns, and a read then shows what is stored, not what a
+ * cache has kept. Thread-safe.
  */
 public interface BackupStorage extends AutoCloseable {
   /** Writes the content of a new file. It may close {@code output}. */
@@ -20,6 +21,14 @@ public interface BackupStorage extends AutoCloseable {
 
   /** The content of a replaceable file, and a tag that changes with it. */
   record Revision(byte[] content, String tag) {}
+
+  /** An unfinished write of a file. */
+  interface Upload {
+    String getName();
+
+    /** Frees its space. The write fails, unless it has ended. */
+    void abortUpload() throws IOException;
+  }
 
   /** Returns the path or URL of {@code name} for messages; of the whole backup if it is empty. */
   String formatLocation(String name);
@@ -48,8 +57,8 @@ public interface BackupStorage extends AutoCloseable {
   /** Deletes a file, if it exists. */
   void deleteFile(String name) throws IOException;
 
-  /** Frees the space of interrupted writes that {@link #listFiles} does not show. */
-  void discardUploads(Predicate<String> nameFilter) throws IOException;
+  /** Returns the unfinished writes, which take space although {@link #listFiles} omits them. */
+  List<Upload> listUploads() throws IOException;
 
   /** Returns whether a marker or another small file exists. */
   boolean fileExists(String name) throws IOException;

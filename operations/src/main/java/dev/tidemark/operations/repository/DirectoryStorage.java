@@ -6,6 +6,7 @@ import dev.tidemark.base.io.DiskFile;
 import dev.tidemark.base.io.DurableFiles;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveLock;
+import dev.tidemark.storage.segment.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,11 +20,11 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A backup in a directory of a local or mounted file system. */
@@ -59,6 +60,7 @@ public final class DirectoryStorage implements BackupStorage {
     }
     try {
       SyncedFiles.writeFile(file, writer);
+      PageCache.evictFile(file);
     } catch (IOException | RuntimeException failure) {
       Files.deleteIfExists(file);
       throw failure;
@@ -100,8 +102,8 @@ public final class DirectoryStorage implements BackupStorage {
   }
 
   @Override
-  public void discardUploads(Predicate<String> nameFilter) {
-    // An interrupted write leaves an ordinary file.
+  public List<Upload> listUploads() {
+    return List.of(); // An interrupted write leaves an ordinary file.
   }
 
   @Override
@@ -138,6 +140,7 @@ public final class DirectoryStorage implements BackupStorage {
       return null;
     }
     DurableFiles.replaceFile(directory.resolve(name), content);
+    PageCache.evictFile(directory.resolve(name));
     return computeTag(content);
   }
 

@@ -12,8 +12,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.NoSuchFileException;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -94,6 +96,7 @@ public final class Repository implements AutoCloseable {
     return storage.tryReplaceFile(MANIFEST, content, expectedTag);
   }
 
+  /** Writes a new file and reads it back, so no manifest lists one that was never intact. */
   public ArchiveFile writeFile(String name, ContentWriter writer) throws IOException {
     MeasuredOutput[] measured = new MeasuredOutput[1];
     storage.writeFile(
@@ -106,7 +109,20 @@ public final class Repository implements AutoCloseable {
           writer.writeTo(output);
           output.close();
         });
-    return new ArchiveFile(name, measured[0].sizeBytes, measured[0].checksum.getValue());
+    ArchiveFile file =
+        new ArchiveFile(name, measured[0].sizeBytes, measured[0].checksum.getValue());
+    try {
+      verifyFile(file, _ -> {});
+    } catch (CommandException failure) {
+      throw failure.getExitCode() != ExitCode.CORRUPTION
+          ? failure
+          : new CommandException(
+              ExitCode.CORRUPTION,
+              failure.getMessage()
+                  + ". The storage has changed a file that was just written; the backup does not need it. Check the storage, and repeat the command",
+              failure);
+    }
+    return file;
   }
 
   /**
@@ -250,8 +266,10 @@ public final class Repository implements AutoCloseable {
         byteCount = input.read(bytes, offset, length);
       } catch (NoSuchFileException _) {
         throw createMissingError(file);
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
+      } catch (InterruptedIOException | ClosedByInterruptException interruption) {
+        throw new UncheckedIOException(interruption);
+      } catch (IOException unreadable) {
+        throw createDamageError(file, unreadable.toString());
       }
       if (byteCount > 0) {
         checksum.update(bytes, offset, byteCount);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -54,7 +53,7 @@ final class S3Storage implements BackupStorage {
                     list -> list.bucket(bucket.getName()).prefix(prefix).maxKeys(1)));
   }
 
-  /** An interrupted upload stays until {@link #discardUploads}, since its store may be down. */
+  /** An interrupted upload stays in {@link #listUploads}, since its store may be down. */
   @Override
   public void writeFile(String name, ContentWriter writer) throws IOException {
     S3Upload upload = new S3Upload(bucket, prefix + name);
@@ -90,40 +89,45 @@ final class S3Storage implements BackupStorage {
   }
 
   @Override
-  public void discardUploads(Predicate<String> nameFilter) throws IOException {
-    List<MultipartUpload> uploads =
-        bucket.runCall(
-            prefix,
-            client ->
-                client
-                    .listMultipartUploadsPaginator(
-                        request -> request.bucket(bucket.getName()).prefix(prefix))
-                    .uploads()
-                    .stream()
-                    .filter(upload -> nameFilter.test(getName(upload.key())))
-                    .toList());
-    for (MultipartUpload upload : uploads) {
-      abortUpload(upload);
-    }
+  public List<Upload> listUploads() throws IOException {
+    return bucket.runCall(
+        prefix,
+        client ->
+            client
+                .listMultipartUploadsPaginator(
+                    request -> request.bucket(bucket.getName()).prefix(prefix))
+                .uploads()
+                .stream()
+                .<Upload>map(upload -> new ListedUpload(bucket, getName(upload.key()), upload))
+                .toList());
   }
 
-  private void abortUpload(MultipartUpload upload) throws IOException {
-    var _ =
-        bucket.runCall(
-            upload.key(),
-            client -> {
-              try {
-                client.abortMultipartUpload(
-                    request ->
-                        request
-                            .bucket(bucket.getName())
-                            .key(upload.key())
-                            .uploadId(upload.uploadId()));
-                return true;
-              } catch (NoSuchUploadException _) {
-                return false;
-              }
-            });
+  private record ListedUpload(S3Bucket bucket, String name, MultipartUpload upload)
+      implements Upload {
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public void abortUpload() throws IOException {
+      var _ =
+          bucket.runCall(
+              upload.key(),
+              client -> {
+                try {
+                  client.abortMultipartUpload(
+                      request ->
+                          request
+                              .bucket(bucket.getName())
+                              .key(upload.key())
+                              .uploadId(upload.uploadId()));
+                  return true;
+                } catch (NoSuchUploadException _) {
+                  return false;
+                }
+              });
+    }
   }
 
   @Override

@@ -3,10 +3,15 @@ package dev.tidemark.operations.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.operations.repository.BackupStorage;
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.command.Commands;
+import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.config.PrivateFiles;
 import dev.tidemark.server.directory.ClusterDirectory;
 import dev.tidemark.server.directory.StateDirectory;
@@ -53,7 +58,7 @@ final class BackupFixture implements AutoCloseable {
     return "--key-file=" + file;
   }
 
-  long storeText(String text) {
+  synchronized long storeText(String text) {
     return client
         .begin()
         .store(TidemarkClient.ROOT_OID, text.getBytes(StandardCharsets.UTF_8))
@@ -88,6 +93,28 @@ final class BackupFixture implements AutoCloseable {
   CommandOutcome runBackup(String... options) {
     return runCommand(
         new BackupCommand(), options, "--servers=" + server.getAddress(), "--output=" + location);
+  }
+
+  interface WriterStep {
+    void runStep(BackupWriter writer) throws Exception;
+  }
+
+  /** Prepares an unencrypted backup in {@code storage}, and then runs {@code action}. */
+  void runWriter(
+      BackupStorage storage,
+      BackupWriter.Schedule schedule,
+      boolean readsAllFiles,
+      WriterStep action)
+      throws Exception {
+    ConnectionOptions options = new ConnectionOptions();
+    Commands.createCommandLine(options).parseArgs("--servers", server.getAddress());
+    try (Cluster cluster = new Cluster(options, "backup");
+        Repository repository = new Repository(storage, null);
+        ManifestWriter manifestWriter = new ManifestWriter(repository);
+        BackupWriter writer = new BackupWriter(cluster, List.of(), manifestWriter, schedule)) {
+      writer.prepareBackup(readsAllFiles);
+      action.runStep(writer);
+    }
   }
 
   CommandOutcome runMerge(String... options) {

@@ -1,25 +1,21 @@
 package dev.tidemark.operations.backup;
 
+import static dev.tidemark.operations.backup.TestBackups.createStorageProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.archive.ArchiveFile;
+import dev.tidemark.operations.backup.BackupFixture.WriterStep;
 import dev.tidemark.operations.backup.Base.BaseFile;
 import dev.tidemark.operations.repository.BackupStorage;
 import dev.tidemark.operations.repository.DirectoryStorage;
 import dev.tidemark.operations.repository.Repository;
-import dev.tidemark.server.command.Commands;
-import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -80,7 +77,7 @@ class BackupLifecycleTest {
     Duration period = Duration.ofDays(1);
     try (Repository repository = TestBackups.openRepository(backup);
         ManifestWriter writer = new ManifestWriter(repository)) {
-      Retention.deleteExpiredFiles(writer, period, times.get(1).plus(period));
+      Retention.deleteExpiredFiles(writer, period, times.get(1).plus(period), Set.of());
     }
 
     assertThat(TestBackups.readManifest(backup).bases()).isEqualTo(bases.subList(1, 3));
@@ -384,21 +381,7 @@ class BackupLifecycleTest {
 
   private void runWriter(BackupStorage storage, boolean readsAllFiles, WriterStep action)
       throws Exception {
-    ConnectionOptions options = new ConnectionOptions();
-    Commands.createCommandLine(options).parseArgs("--servers", fixture.server.getAddress());
-    try (Cluster cluster = new Cluster(options, "backup");
-        Repository repository = new Repository(storage, null);
-        ManifestWriter manifestWriter = new ManifestWriter(repository);
-        BackupWriter writer =
-            new BackupWriter(
-                cluster, List.of(), manifestWriter, new BackupWriter.Schedule(null, null))) {
-      writer.prepareBackup(readsAllFiles);
-      action.runStep(writer);
-    }
-  }
-
-  private interface WriterStep {
-    void runStep(BackupWriter writer) throws Exception;
+    fixture.runWriter(storage, new BackupWriter.Schedule(null, null), readsAllFiles, action);
   }
 
   /** Adds two sparse files of one sample each, and damages a file that is due after both. */
@@ -466,20 +449,6 @@ class BackupLifecycleTest {
           }
           return method.invoke(storage, arguments);
         });
-  }
-
-  private BackupStorage createStorageProxy(InvocationHandler handler) {
-    return (BackupStorage)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {BackupStorage.class},
-            (proxy, method, arguments) -> {
-              try {
-                return handler.invoke(proxy, method, arguments);
-              } catch (InvocationTargetException wrapper) {
-                throw wrapper.getCause();
-              }
-            });
   }
 
   private void assertNoUnlistedFiles() throws IOException {

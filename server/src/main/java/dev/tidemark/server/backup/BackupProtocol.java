@@ -91,6 +91,16 @@ public final class BackupProtocol {
     }
   }
 
+  /** Restarts the export's idle timeout. It also starts the inspection of the index. */
+  public static void renewExport(ControlClient server, Export export) {
+    try {
+      var _ =
+          server.runCommand(INSPECT_EXPORT, Json.encode(new InspectionRequest(export.id(), false)));
+    } catch (ControlException _) {
+      // The copy's own requests report a failure that lasts.
+    }
+  }
+
   public static void releaseExport(ControlClient server, Export export) {
     try {
       var _ = server.runCommand(RELEASE_EXPORT, Json.encode(export.id()));
