@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The commits in {@code (afterTid, lastTid]}.
@@ -56,9 +57,18 @@ record Increment(
 
   /** A backup that is still running replaces its last increment with a longer one. */
   private Optional<Increment> findExtension(Repository repository) throws IOException {
-    return BackupManifest.readFrom(repository).readIncrements(repository, afterTid).stream()
-        .filter(later -> later.afterTid == afterTid && later.lastTid > lastTid)
-        .findFirst();
+    BackupManifest manifest = BackupManifest.readFrom(repository);
+    Predicate<Increment> isExtension =
+        later -> later.afterTid == afterTid && later.lastTid > lastTid;
+    // One that is still being replaced is in the tail, and reading the pages may take too long.
+    return manifest.increments().tail().stream()
+        .filter(isExtension)
+        .findFirst()
+        .or(
+            () ->
+                manifest.readIncrements(repository, afterTid).stream()
+                    .filter(isExtension)
+                    .findFirst());
   }
 
   private void parseCommits(Repository repository, InputStream input, Consumer<StoredCommit> action)

@@ -22,8 +22,12 @@ import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Extends a backup's chain of commits from {@link CommitPages}. One thread uses it. */
@@ -37,6 +41,12 @@ final class IncrementWriter implements AutoCloseable {
   private static final int COMPRESSION_LEVEL = 1;
   private static final int COMPRESSION_THREAD_COUNT = 4;
 
+  /** A restore that has read a manifest has this long to read its last increment. */
+  private static final Duration DELETION_DELAY = Duration.ofMinutes(1);
+
+  private record ReplacedFile(ArchiveFile file, long timeNanos) {}
+
+  private final Queue<ReplacedFile> replacedFiles = new ArrayDeque<>();
   private final Cluster cluster;
   private final ManifestWriter writer;
   private final Repository repository;
@@ -84,6 +94,7 @@ final class IncrementWriter implements AutoCloseable {
       throw failure;
     }
     replacePin(end);
+    deleteReplacedFiles(DELETION_DELAY);
   }
 
   private void replacePin(@Nullable ReadTransaction pin) {
@@ -114,8 +125,18 @@ final class IncrementWriter implements AutoCloseable {
         });
     progress.advance(added.lastTid() - start.tid(), added.file().sizeBytes());
     if (extended && prefix != null) {
-      writer.deleteFiles(List.of(prefix.file()));
+      replacedFiles.add(new ReplacedFile(prefix.file(), System.nanoTime()));
     }
+  }
+
+  /** Deletes the files that were replaced at least {@code minAge} ago. */
+  private void deleteReplacedFiles(Duration minAge) {
+    List<ArchiveFile> files = new ArrayList<>();
+    while (!replacedFiles.isEmpty()
+        && System.nanoTime() - replacedFiles.element().timeNanos() >= minAge.toNanos()) {
+      files.add(replacedFiles.remove().file());
+    }
+    writer.deleteFiles(files);
   }
 
   private @Nullable Increment findSmallLastIncrement() {
@@ -220,6 +241,11 @@ final class IncrementWriter implements AutoCloseable {
   @Override
   public void close() {
     replacePin(null);
+    try {
+      deleteReplacedFiles(Duration.ZERO);
+    } catch (UncheckedIOException | CommandException _) {
+      // The next run deletes unlisted files.
+    }
   }
 
   /** Computes {@link Increment#datedEnds}. */

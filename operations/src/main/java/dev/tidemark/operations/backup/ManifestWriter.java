@@ -175,11 +175,20 @@ final class ManifestWriter implements AutoCloseable {
             new WriterLease(writerId, ++writeCount),
             Objects.requireNonNullElse(newCheckPosition, updated.checkPosition()));
     String newTag = repository.tryReplaceManifest(leased, tag);
-    if (newTag == null) {
+    for (String refusedTag = tag; newTag == null; ) {
       // A write of this process may have succeeded without an answer.
       Revision stored = repository.findManifest();
-      if (stored != null && BackupManifest.decode(repository, stored).writer().id().equals(id)) {
-        newTag = repository.tryReplaceManifest(leased, stored.tag());
+      if (stored == null || stored.tag().equals(refusedTag)) {
+        break;
+      }
+      WriterLease storedLease = BackupManifest.decode(repository, stored).writer();
+      if (storedLease.equals(leased.writer()) && !writerId.isEmpty()) {
+        newTag = stored.tag();
+      } else if (storedLease.id().equals(id)) {
+        refusedTag = stored.tag();
+        newTag = repository.tryReplaceManifest(leased, refusedTag);
+      } else {
+        break;
       }
     }
     holdsLease = newTag != null;

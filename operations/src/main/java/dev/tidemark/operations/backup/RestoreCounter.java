@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the restores of a backup, so that their clusters issue different OIDs and TIDs. Each
- * creates an empty file {@code restore-N} before it installs its cluster. Until then it locks
- * {@code restore-N.lock}, so the index of a killed restore is free again. On S3, which has no
- * locks, the later of two concurrent restores fails instead.
+ * creates a file {@code restore-N} before it installs its cluster. Until then it locks {@code
+ * restore-N.lock}, so the index of a killed restore is free again. On S3, which has no locks, the
+ * later of two concurrent restores fails instead.
  */
 final class RestoreCounter implements AutoCloseable {
   private final BackupStorage storage;

@@ -63,7 +63,7 @@ public interface BackupStorage extends AutoCloseable {
   /** Returns whether a marker or another small file exists. */
   boolean fileExists(String name) throws IOException;
 
-  /** Atomically creates an empty file. Returns false if it exists. */
+  /** Atomically creates a file whose content has no meaning. Returns false if it exists. */
   boolean tryCreateMarker(String name) throws IOException;
 
   @Nullable Revision findRevision(String name) throws IOException;

@@ -17,10 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 
 /** The mixin for commands that read or write a backup. */
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
@@ -132,14 +129,10 @@ public final class RepositoryOptions {
       AwsCredentialsProvider provider =
           credentialsFile == null
               ? EnvironmentVariableCredentialsProvider.create()
-              : ProfileCredentialsProvider.builder()
-                  .profileFile(
-                      ProfileFileSupplier.reloadWhenModified(
-                          credentialsFile, ProfileFile.Type.CREDENTIALS))
-                  .build();
+              : new CredentialsFile(credentialsFile);
       var _ = provider.resolveCredentials();
       return provider;
-    } catch (SdkClientException | IllegalArgumentException | IllegalStateException _) {
+    } catch (SdkClientException _) {
       // The library's message may quote the file.
       throw new CommandException(
           ExitCode.USAGE,

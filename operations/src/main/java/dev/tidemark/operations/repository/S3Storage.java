@@ -3,25 +3,27 @@ package dev.tidemark.operations.repository;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A backup under a prefix of an S3 bucket, whose store must support conditional writes. */
 final class S3Storage implements BackupStorage {
-  /** The condition failed, or a concurrent conditional write is in progress. */
-  private static final Set<Integer> CONFLICT_STATUS_CODES = Set.of(409, 412);
+  private static final int PRECONDITION_FAILED = 412;
 
   private final S3Bucket bucket;
   private final String prefix;
@@ -68,15 +70,17 @@ final class S3Storage implements BackupStorage {
 
   @Override
   public Map<String, Long> listFiles() throws IOException {
-    return bucket.runCall(
-        prefix,
-        client ->
-            client
-                .listObjectsV2Paginator(request -> request.bucket(bucket.getName()).prefix(prefix))
-                .contents()
-                .stream()
-                .filter(object -> !object.key().endsWith("/"))
-                .collect(Collectors.toMap(object -> getName(object.key()), S3Object::size)));
+    Map<String, Long> sizesByName = new HashMap<>();
+    var request = ListObjectsV2Request.builder().bucket(bucket.getName()).prefix(prefix);
+    ListObjectsV2Response page;
+    do {
+      page = bucket.runCall(prefix, client -> client.listObjectsV2(request.build()));
+      page.contents().stream()
+          .filter(object -> !object.key().endsWith("/"))
+          .forEach(object -> sizesByName.put(getName(object.key()), object.size()));
+      request.continuationToken(page.nextContinuationToken());
+    } while (Boolean.TRUE.equals(page.isTruncated()));
+    return sizesByName;
   }
 
   @Override
@@ -137,7 +141,13 @@ final class S3Storage implements BackupStorage {
 
   @Override
   public boolean tryCreateMarker(String name) throws IOException {
-    return tryReplaceFile(name, new byte[0], null) != null;
+    // A repeated request fails its condition if the first one's reply was lost.
+    byte[] content = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+    if (tryReplaceFile(name, content, null) != null) {
+      return true;
+    }
+    Revision stored = findRevision(name);
+    return stored != null && Arrays.equals(stored.content(), content);
   }
 
   @Override
@@ -162,6 +172,7 @@ final class S3Storage implements BackupStorage {
   public @Nullable String tryReplaceFile(String name, byte[] content, @Nullable String expectedTag)
       throws IOException {
     String key = prefix + name;
+    String digest = S3Bucket.computeDigest(content, content.length);
     return bucket
         .runCall(
             key,
@@ -174,13 +185,16 @@ final class S3Storage implements BackupStorage {
                                 request
                                     .bucket(bucket.getName())
                                     .key(key)
+                                    .contentMD5(digest)
+                                    .overrideConfiguration(
+                                        bucket.createUploadConfiguration(content.length))
                                     .ifMatch(expectedTag)
                                     .ifNoneMatch(expectedTag == null ? "*" : null),
                             RequestBody.fromBytes(content))
                         .eTag());
               } catch (S3Exception refusal) {
                 if (refusal instanceof NoSuchKeyException
-                    || CONFLICT_STATUS_CODES.contains(refusal.statusCode())) {
+                    || refusal.statusCode() == PRECONDITION_FAILED) {
                   return Optional.<String>empty();
                 }
                 throw refusal;

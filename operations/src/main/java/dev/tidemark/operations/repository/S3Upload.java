@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Writes one object, in parts unless it is small. It appears only at {@link #completeUpload}. */
 final class S3Upload extends OutputStream {
@@ -54,26 +56,47 @@ final class S3Upload extends OutputStream {
 
   void completeUpload() throws IOException {
     if (uploadId == null) {
+      String digest = S3Bucket.computeDigest(buffer, bufferedBytes);
       var _ =
           bucket.runCall(
               key,
               client ->
                   client.putObject(
-                      request -> request.bucket(bucket.getName()).key(key), createBody()));
+                      request ->
+                          request
+                              .bucket(bucket.getName())
+                              .key(key)
+                              .contentMD5(digest)
+                              .overrideConfiguration(
+                                  bucket.createUploadConfiguration(bufferedBytes)),
+                      createBody()));
       return;
     }
     uploadPart();
-    var _ =
-        bucket.runCall(
-            key,
-            client ->
-                client.completeMultipartUpload(
-                    request ->
-                        request
-                            .bucket(bucket.getName())
-                            .key(key)
-                            .uploadId(uploadId)
-                            .multipartUpload(upload -> upload.parts(parts))));
+    var _ = bucket.runCall(key, this::joinParts);
+  }
+
+  /** An attempt whose reply was lost has ended the upload, and created the object. */
+  private Object joinParts(S3Client client) {
+    try {
+      return client.completeMultipartUpload(
+          request ->
+              request
+                  .bucket(bucket.getName())
+                  .key(key)
+                  .uploadId(uploadId)
+                  .multipartUpload(upload -> upload.parts(parts)));
+    } catch (S3Exception refusal) {
+      if (refusal.statusCode() != 404) {
+        throw refusal;
+      }
+      return client
+          .listObjectsV2(request -> request.bucket(bucket.getName()).prefix(key).maxKeys(1))
+          .contents()
+          .stream()
+          .findAny()
+          .orElseThrow(() -> refusal);
+    }
   }
 
   private void uploadPart() throws IOException {
@@ -88,6 +111,7 @@ final class S3Upload extends OutputStream {
               .uploadId();
     }
     int partNumber = parts.size() + 1;
+    String digest = S3Bucket.computeDigest(buffer, bufferedBytes);
     String tag =
         bucket
             .runCall(
@@ -99,7 +123,10 @@ final class S3Upload extends OutputStream {
                                 .bucket(bucket.getName())
                                 .key(key)
                                 .uploadId(uploadId)
-                                .partNumber(partNumber),
+                                .partNumber(partNumber)
+                                .contentMD5(digest)
+                                .overrideConfiguration(
+                                    bucket.createUploadConfiguration(bufferedBytes)),
                         createBody()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());

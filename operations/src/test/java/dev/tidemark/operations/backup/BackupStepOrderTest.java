@@ -136,6 +136,27 @@ class BackupStepOrderTest {
   }
 
   @Test
+  void replacedIncrementStaysForARestoreThatHasReadItsManifest() throws Exception {
+    fixture.runWriter(
+        new DirectoryStorage(backup),
+        new Schedule(null, null),
+        true,
+        writer -> {
+          writer.updateBackup();
+          fixture.storeText("first");
+          Increment replaced = writer.updateBackup().increments().tail().getLast();
+          fixture.storeText("second");
+
+          assertThat(writer.updateBackup().increments().tail()).doesNotContain(replaced);
+          assertThat(backup.resolve(replaced.file().name())).exists();
+        });
+
+    assertThat(new DirectoryStorage(backup).listFiles().keySet())
+        .filteredOn(name -> name.startsWith("commits-"))
+        .hasSize(1);
+  }
+
+  @Test
   void cleanupListsUploadsBeforeItProvesThatItIsTheWriter() throws Exception {
     fixture.runBackup().assertSuccess();
     List<String> calls = new CopyOnWriteArrayList<>();
