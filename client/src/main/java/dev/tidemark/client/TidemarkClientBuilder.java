@@ -243,6 +243,7 @@ public final class TidemarkClientBuilder {
             name,
             site,
             servers,
+            databaseId,
             Objects.requireNonNullElse(discoverServers, servers.size() > 1),
             lease,
             unavailableTimeout,

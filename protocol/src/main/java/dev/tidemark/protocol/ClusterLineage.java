@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a client remembers of the cluster that it used last: the IDs in its identity. */
 public record ClusterLineage(UUID databaseId, UUID clusterId, List<UUID> ancestorIds) {
@@ -13,6 +14,27 @@ public record ClusterLineage(UUID databaseId, UUID clusterId, List<UUID> ancesto
         cluster.databaseId(),
         cluster.clusterId(),
         cluster.ancestors().stream().map(Ancestor::clusterId).toList());
+  }
+
+  /**
+   * Returns the first of {@code lineages} that no other has superseded, with the ancestors of all.
+   *
+   * @param databaseId the only database that counts, or null for that of the first lineage
+   * @return null if none is of that database
+   */
+  public static @Nullable ClusterLineage mergeLineages(
+      List<ClusterLineage> lineages, @Nullable UUID databaseId) {
+    UUID selectedId =
+        databaseId != null || lineages.isEmpty() ? databaseId : lineages.getFirst().databaseId;
+    List<ClusterLineage> selected =
+        lineages.stream().filter(lineage -> lineage.databaseId.equals(selectedId)).toList();
+    List<UUID> ancestorIds =
+        selected.stream().flatMap(lineage -> lineage.ancestorIds.stream()).distinct().toList();
+    return selected.stream()
+        .filter(lineage -> !ancestorIds.contains(lineage.clusterId))
+        .findFirst()
+        .map(lineage -> new ClusterLineage(lineage.databaseId, lineage.clusterId, ancestorIds))
+        .orElse(null);
   }
 
   /**
@@ -35,8 +57,21 @@ public record ClusterLineage(UUID databaseId, UUID clusterId, List<UUID> ancesto
         .collect(Collectors.joining());
   }
 
-  /** An ancestor holds a history that this cluster has abandoned. */
-  public boolean descendsFrom(ClusterIdentity other) {
-    return ancestorIds.contains(other.clusterId());
+  /**
+   * Returns why a client of this cluster must not use {@code other}, or null if it may. An ancestor
+   * holds a history that this cluster has abandoned.
+   */
+  public @Nullable String findRefusal(ClusterIdentity other) {
+    if (!other.databaseId().equals(databaseId)) {
+      return ("this client's cache belongs to database %s."
+              + " To use another database, restart the client with an empty cache directory")
+          .formatted(databaseId);
+    }
+    if (ancestorIds.contains(other.clusterId())) {
+      return ("a restore or a recovery has replaced it with cluster %s, which this client's cache belongs to."
+              + " To return to the abandoned history, restart the client with an empty cache directory")
+          .formatted(clusterId);
+    }
+    return null;
   }
 }

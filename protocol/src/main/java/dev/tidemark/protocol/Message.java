@@ -42,12 +42,18 @@ public sealed interface Message {
    * @param position how far the client's cache is valid, or null if it has none
    * @param site the client's {@link SiteNames site}
    * @param productVersion the client's release. Tagged
+   * @param requiredPosition a later position that the client has seen, or null. The verdict is
+   *     {@code DIVERGED} if the history lacks it. Tagged
    */
   record Hello(
-      String clientName, @Nullable HistoryPosition position, String site, String productVersion)
+      String clientName,
+      @Nullable HistoryPosition position,
+      String site,
+      String productVersion,
+      @Nullable HistoryPosition requiredPosition)
       implements Message {
     public Hello(String clientName, @Nullable HistoryPosition position) {
-      this(clientName, position, "", ProductVersion.CURRENT);
+      this(clientName, position, "", ProductVersion.CURRENT, null);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public interface CacheFiles extends AutoCloseable {
   /** Returns null if there is no checkpoint. */
   @Nullable InputStream openCheckpoint() throws IOException;
 
+  /** Returns the first {@code maxBytes} of each checkpoint in this cache's directory. */
+  List<byte[]> readSharedCheckpoints(int maxBytes) throws IOException;
+
   /** Replaces the checkpoint atomically. */
   void replaceCheckpoint(CheckpointWriter writer) throws IOException;
 
@@ -40,7 +44,10 @@ public interface CacheFiles extends AutoCloseable {
   /** Returns the text that names the cache's cluster, or an empty string. */
   String readLineage() throws IOException;
 
-  /** Replaces that text atomically, without a sync. */
+  /** Returns those texts of all caches that share a directory with this one, the newest first. */
+  List<String> readSharedLineages() throws IOException;
+
+  /** Replaces that text atomically and durably. */
   void replaceLineage(String text) throws IOException;
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.client.cache;
 
+import dev.tidemark.base.io.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -10,12 +11,16 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,11 +77,8 @@ final class CacheSlot implements CacheFiles {
     createPrivateDirectories(cacheDirectory);
     Path root = cacheDirectory.toRealPath();
     Map<Path, Long> checkpointSizes = new TreeMap<>();
-    try (Stream<Path> children = Files.list(root)) {
-      children
-          .filter(child -> SLOT_NAME.matcher(child.getFileName().toString()).matches())
-          .forEach(
-              slot -> checkpointSizes.put(slot, slot.resolve(CHECKPOINT_NAME).toFile().length()));
+    for (Path slot : listSlots(root)) {
+      checkpointSizes.put(slot, slot.resolve(CHECKPOINT_NAME).toFile().length());
     }
     List<Path> warmestFirst =
         checkpointSizes.entrySet().stream()
@@ -99,6 +101,14 @@ final class CacheSlot implements CacheFiles {
       if (slot != null) {
         return slot;
       }
+    }
+  }
+
+  private static List<Path> listSlots(Path root) throws IOException {
+    try (Stream<Path> children = Files.list(root)) {
+      return children
+          .filter(child -> SLOT_NAME.matcher(child.getFileName().toString()).matches())
+          .toList();
     }
   }
 
@@ -188,11 +198,40 @@ final class CacheSlot implements CacheFiles {
   }
 
   @Override
+  public List<String> readSharedLineages() throws IOException {
+    return readSharedFiles(LINEAGE_NAME, Integer.MAX_VALUE).stream()
+        .map(content -> new String(content, StandardCharsets.UTF_8))
+        .toList();
+  }
+
+  @Override
+  public List<byte[]> readSharedCheckpoints(int maxBytes) throws IOException {
+    return readSharedFiles(CHECKPOINT_NAME, maxBytes);
+  }
+
+  /** Returns the start of the file {@code name} of every slot, the newest first. */
+  private List<byte[]> readSharedFiles(String name, int maxBytes) throws IOException {
+    record SlotFile(byte[] content, FileTime time) {}
+    List<SlotFile> files = new ArrayList<>();
+    for (Path slot : listSlots(directory.resolveSibling(""))) {
+      Path path = slot.resolve(name);
+      try (InputStream input = Files.newInputStream(path)) {
+        files.add(new SlotFile(input.readNBytes(maxBytes), Files.getLastModifiedTime(path)));
+      } catch (IOException _) {
+        // The slot is new or another user's.
+      }
+    }
+    files.sort(Comparator.comparing(SlotFile::time).reversed());
+    return files.stream().map(SlotFile::content).toList();
+  }
+
+  @Override
   public void replaceLineage(String text) throws IOException {
-    Path temporaryPath = directory.resolve(LINEAGE_NAME + ".tmp");
-    openPrivateFile(temporaryPath).close();
-    Files.writeString(temporaryPath, text);
-    Files.move(temporaryPath, directory.resolve(LINEAGE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    // The temporary file that the replacement opens keeps these permissions.
+    openPrivateFile(directory.resolve(LINEAGE_NAME + DurableFiles.TEMPORARY_SUFFIX)).close();
+    DurableFiles.replaceFile(
+        directory.resolve(LINEAGE_NAME),
+        channel -> DurableFiles.writeFully(channel, StandardCharsets.UTF_8.encode(text), 0));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.client.cache;
 import dev.tidemark.base.Varints;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * file:    format:4  header block  entry block ...  empty block
  * block:   length:4  bytes  crc32c:4 (of the bytes of this and all earlier blocks)
  * header:  databaseId:16  epochId:16  tid:8  layout:24  entryCount:4  log state  log state
+ *          [clusterId:16]
  * entry:   oid  startTid  (endTid - startTid, or 0 if open)  location  frequency     (varints)
  * </pre>
  *
@@ -31,15 +33,23 @@ import org.jspecify.annotations.Nullable;
  * taken first: an entry that is open when it is read was open at the position, and each entry is
  * clamped to the position.
  *
+ * @param clusterId the cluster of {@code position}; null up to release 0.4, which ignores it
  * @param entryCount an estimate, with which a reader sizes its index
  */
 record Checkpoint(
-    HistoryPosition position, LogLayout layout, int entryCount, List<LogState> logStates) {
+    HistoryPosition position,
+    @Nullable UUID clusterId,
+    LogLayout layout,
+    int entryCount,
+    List<LogState> logStates) {
   /** "TMC" and the version of the formats of both cache files. */
   private static final int FORMAT = 0x544d4302;
 
   /** Has the same layout, but its readers do not know the object kinds of release 0.4. */
   private static final int FIRST_FORMAT = 0x544d4301;
+
+  /** Has room for 65,000 salts, of which each start of a client adds one to each log. */
+  static final int MAX_HEADER_BYTES = 1 << 20;
 
   private static final int MAX_BLOCK_BYTES = 1 << 24;
   private static final int ENTRIES_PER_BLOCK = 4096;
@@ -84,16 +94,8 @@ record Checkpoint(
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
     CRC32C crc = new CRC32C();
-    int format = input.readInt();
-    if (format < FIRST_FORMAT || format > FORMAT) {
-      return null;
-    }
-    ByteBuffer header = readBlock(input, crc);
-    if (!header.hasRemaining()) {
-      throw new IOException("The checkpoint's header is empty");
-    }
-    Checkpoint checkpoint = decodeHeader(header);
-    if (!checkpoint.layout.equals(expectedLayout)) {
+    Checkpoint checkpoint = readHeader(input, crc);
+    if (checkpoint == null || !checkpoint.layout.equals(expectedLayout)) {
       return null;
     }
     index.ensureCapacity(checkpoint.entryCount + checkpoint.entryCount / 8L);
@@ -110,6 +112,28 @@ record Checkpoint(
       }
     }
     return checkpoint;
+  }
+
+  /** Returns the header in the first bytes of a file, or null if they hold no intact one. */
+  static @Nullable Checkpoint tryDecodeHeader(byte[] start) {
+    try {
+      return readHeader(new DataInputStream(new ByteArrayInputStream(start)), new CRC32C());
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable Checkpoint readHeader(DataInputStream input, CRC32C crc)
+      throws IOException {
+    int format = input.readInt();
+    if (format < FIRST_FORMAT || format > FORMAT) {
+      return null;
+    }
+    ByteBuffer header = readBlock(input, crc);
+    if (!header.hasRemaining()) {
+      throw new IOException("The checkpoint's header is empty");
+    }
+    return decodeHeader(header);
   }
 
   /** Excludes records appended after the flush: the next process reuses their addresses. */
@@ -132,6 +156,11 @@ record Checkpoint(
       header.putLong(state.tailAddress()).putLong(state.headAddress()).putInt(state.salts().length);
       Arrays.stream(state.saltAddresses()).forEach(header::putLong);
       Arrays.stream(state.salts()).forEach(header::putLong);
+    }
+    if (clusterId != null) {
+      header
+          .putLong(clusterId.getMostSignificantBits())
+          .putLong(clusterId.getLeastSignificantBits());
     }
     return header;
   }
@@ -156,7 +185,8 @@ record Checkpoint(
               LongStream.generate(header::getLong).limit(saltCount).toArray(),
               LongStream.generate(header::getLong).limit(saltCount).toArray()));
     }
-    return new Checkpoint(position, layout, entryCount, logStates);
+    UUID clusterId = header.hasRemaining() ? new UUID(header.getLong(), header.getLong()) : null;
+    return new Checkpoint(position, clusterId, layout, entryCount, logStates);
   }
 
   private static void writeBlock(DataOutputStream output, ByteBuffer block, CRC32C crc)

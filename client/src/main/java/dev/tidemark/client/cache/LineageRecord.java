@@ -4,45 +4,115 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.HistoryPosition;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster to which a cache belongs. It is stored apart from the checkpoint, which a client
- * deletes when it follows a restore and may not write again for minutes. A cache that has known
- * only first clusters has no file, since its checkpoint names the database. The writer thread owns
- * it.
+ * deletes when it follows a restore and may not write again for minutes. A starting client may get
+ * any slot, so until it has a cluster it goes by the files of all. The writer thread owns it.
  */
 final class LineageRecord {
   private final @Nullable CacheFiles files;
   private final BackgroundQueue background;
-  private @Nullable ClusterLineage lineage;
+
+  /** The newest first. */
+  private final List<ClusterLineage> knownLineages = new ArrayList<>();
+
+  /** The highest position in the directory's checkpoints when the cache was opened. */
+  private final Map<UUID, HistoryPosition> positionsByClusterId = new HashMap<>();
+
+  private @Nullable UUID recoveredClusterId;
+  private @Nullable ClusterLineage ownLineage;
   private String storedText = "";
 
   LineageRecord(
-      @Nullable CacheFiles files, @Nullable HistoryPosition position, BackgroundQueue background) {
+      @Nullable CacheFiles files, @Nullable Checkpoint checkpoint, BackgroundQueue background) {
     this.files = files;
     this.background = background;
-    if (position != null) {
-      lineage = ClusterLineage.createFrom(ClusterIdentity.createInitial(position.databaseId()));
-    }
-    try {
-      storedText = files == null ? "" : files.readLineage();
-      if (!storedText.isEmpty()) {
-        lineage = ClusterLineage.parseText(storedText);
+    if (files != null) {
+      background.tryDiskOperation(
+          "read the ID of its cluster", () -> storedText = files.readLineage());
+      ownLineage = tryParseText(storedText);
+      // Releases up to 0.4 wrote no file for a database's first cluster.
+      if (ownLineage == null && checkpoint != null) {
+        ownLineage =
+            ClusterLineage.createFrom(
+                ClusterIdentity.createInitial(checkpoint.position().databaseId()));
+        knownLineages.add(ownLineage);
       }
-    } catch (IOException | IllegalArgumentException failure) {
-      background.reportDiskError("read the ID of its cluster", new IOException(failure));
+      background.tryDiskOperation(
+          "read the IDs of its directory's clusters",
+          () ->
+              files.readSharedLineages().stream()
+                  .map(this::tryParseText)
+                  .filter(Objects::nonNull)
+                  .forEach(knownLineages::add));
+      if (checkpoint != null) {
+        recoveredClusterId =
+            checkpoint.clusterId() != null ? checkpoint.clusterId() : findClusterId();
+        addPosition(recoveredClusterId, checkpoint.position());
+      }
+      background.tryDiskOperation(
+          "read its directory's positions",
+          () ->
+              files.readSharedCheckpoints(Checkpoint.MAX_HEADER_BYTES).stream()
+                  .map(Checkpoint::tryDecodeHeader)
+                  .filter(Objects::nonNull)
+                  .forEach(shared -> addPosition(shared.clusterId(), shared.position())));
     }
   }
 
-  @Nullable ClusterLineage findLineage() {
-    return lineage;
+  private void addPosition(@Nullable UUID clusterId, HistoryPosition position) {
+    if (clusterId != null) {
+      positionsByClusterId.merge(
+          clusterId,
+          position,
+          BinaryOperator.maxBy(Comparator.comparingLong(HistoryPosition::tid)));
+    }
+  }
+
+  @Nullable UUID getRecoveredClusterId() {
+    return recoveredClusterId;
+  }
+
+  /** See {@link ObjectCache#findSeenPosition}. */
+  @Nullable HistoryPosition findSeenPosition(UUID clusterId) {
+    return positionsByClusterId.get(clusterId);
+  }
+
+  private @Nullable ClusterLineage tryParseText(String text) {
+    try {
+      return text.isEmpty() ? null : ClusterLineage.parseText(text);
+    } catch (IllegalArgumentException damage) {
+      background.reportDiskError("read the ID of a cluster", new IOException(damage));
+      return null;
+    }
+  }
+
+  /** Returns the cluster that was used last with this cache, or null. */
+  @Nullable UUID findClusterId() {
+    return ownLineage == null ? null : ownLineage.clusterId();
+  }
+
+  /** See {@link ObjectCache#findLineage}. */
+  @Nullable ClusterLineage findLineage(@Nullable UUID databaseId) {
+    return ClusterLineage.mergeLineages(knownLineages, databaseId);
   }
 
   /** Writes on the calling thread, so that the file precedes any use of {@code cluster}. */
   void recordCluster(ClusterIdentity cluster) {
-    lineage = ClusterLineage.createFrom(cluster);
-    String text = cluster.ancestors().isEmpty() ? "" : lineage.formatText();
+    ownLineage = ClusterLineage.createFrom(cluster);
+    knownLineages.clear();
+    knownLineages.add(ownLineage);
+    String text = ownLineage.formatText();
     CacheFiles target = files;
     if (target != null
         && !text.equals(storedText)

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,7 +79,7 @@ final class LogStructuredCache implements ObjectCache {
     Checkpoint checkpoint =
         files == null ? null : readCheckpoint(files, layout, index, sketch, background);
     recoveredPosition = checkpoint == null ? null : checkpoint.position();
-    lineage = new LineageRecord(files, recoveredPosition, background);
+    lineage = new LineageRecord(files, checkpoint, background);
     List<LogState> states =
         checkpoint == null ? List.of(LogState.EMPTY, LogState.EMPTY) : checkpoint.logStates();
     LogFile mainFile = null;
@@ -266,8 +267,18 @@ final class LogStructuredCache implements ObjectCache {
   }
 
   @Override
-  public @Nullable ClusterLineage findLineage() {
-    return lineage.findLineage();
+  public @Nullable UUID getRecoveredClusterId() {
+    return lineage.getRecoveredClusterId();
+  }
+
+  @Override
+  public @Nullable HistoryPosition findSeenPosition(UUID clusterId) {
+    return lineage.findSeenPosition(clusterId);
+  }
+
+  @Override
+  public @Nullable ClusterLineage findLineage(@Nullable UUID databaseId) {
+    return lineage.findLineage(databaseId);
   }
 
   @Override
@@ -297,7 +308,8 @@ final class LogStructuredCache implements ObjectCache {
     queuedCheckpointCount.incrementAndGet();
     RangeTable table = index.getTable();
     Checkpoint checkpoint =
-        new Checkpoint(position, layout, table.getEntryCount(), store.requestFlush());
+        new Checkpoint(
+            position, lineage.findClusterId(), layout, table.getEntryCount(), store.requestFlush());
     return CompletableFuture.supplyAsync(
         () -> {
           try {

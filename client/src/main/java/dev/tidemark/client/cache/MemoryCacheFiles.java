@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +101,20 @@ public final class MemoryCacheFiles implements CacheFiles {
   }
 
   @Override
+  public List<byte[]> readSharedCheckpoints(int maxBytes) throws IOException {
+    try (InputStream input = openCheckpoint()) {
+      return input == null ? List.of() : List.of(input.readNBytes(maxBytes));
+    }
+  }
+
+  @Override
   public String readLineage() {
     return lineage;
+  }
+
+  @Override
+  public List<String> readSharedLineages() {
+    return List.of(lineage);
   }
 
   @Override

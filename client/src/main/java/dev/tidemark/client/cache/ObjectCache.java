@@ -4,6 +4,7 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Version;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -95,10 +96,22 @@ public interface ObjectCache extends AutoCloseable {
   /** Returns the position of the checkpoint from which this cache was opened, or null. */
   @Nullable HistoryPosition getRecoveredPosition();
 
-  /** Returns the cluster that this or an earlier process used last with this cache, or null. */
-  @Nullable ClusterLineage findLineage();
+  /** Returns the cluster in whose history that position was, or null. */
+  @Nullable UUID getRecoveredClusterId();
 
-  /** Notes the cluster in use. After a restore or a recovery, that writes one small file. */
+  /**
+   * Returns the last position in that cluster which any cache of the directory had stored, or null.
+   */
+  @Nullable HistoryPosition findSeenPosition(UUID clusterId);
+
+  /**
+   * Returns the cluster in use, or before that the last one of this cache's directory, or null.
+   *
+   * @param databaseId the database that the client names, or null for any
+   */
+  @Nullable ClusterLineage findLineage(@Nullable UUID databaseId);
+
+  /** Notes the cluster in use. For a new one, that syncs one small file. */
   void recordCluster(ClusterIdentity cluster);
 
   /**

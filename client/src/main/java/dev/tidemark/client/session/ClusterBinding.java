@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
  * Decides which servers a client may use. The first accepted welcome binds it to one cluster, and a
  * server of any other is an unusable address. It moves at once to a cluster whose forced recovery
  * has retired its own. A restore may be a drill, so it follows one only if its own cluster is
- * unreachable and the other answers at a majority of the configured addresses. It never uses an
- * ancestor of its cache's cluster, also after a restart. Confined to the session's scheduler.
+ * unreachable and the other answers at a majority of the configured addresses. It never uses
+ * another database or an ancestor of its cache's cluster, also after a restart. Confined to the
+ * session's scheduler.
  */
 final class ClusterBinding {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBinding.class);
@@ -37,7 +38,7 @@ final class ClusterBinding {
   }
 
   ClusterTally createTally() {
-    return new ClusterTally(options.servers(), cache.findLineage());
+    return new ClusterTally(options.servers(), cache.findLineage(options.databaseId()));
   }
 
   /** Starts a round of connection attempts, and returns whether a survey must precede it. */
@@ -75,12 +76,10 @@ final class ClusterBinding {
       return false;
     }
     ClusterIdentity cluster = server.cluster();
-    ClusterLineage lineage = cache.findLineage();
-    if (lineage != null && lineage.descendsFrom(cluster)) {
-      recordRefusal(
-          "%s leads to %s, but %s"
-              .formatted(
-                  address, cluster.formatName(), ClusterTally.describeAncestorRefusal(lineage)));
+    ClusterLineage lineage = cache.findLineage(options.databaseId());
+    String refusal = lineage == null ? null : lineage.findRefusal(cluster);
+    if (refusal != null) {
+      recordRefusal("%s leads to %s, but %s".formatted(address, cluster.formatName(), refusal));
       return false;
     }
     if (isBoundTo(cluster)

@@ -3,11 +3,15 @@ package dev.tidemark.client.session;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.protocol.ClusterIdentity;
+import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.ProductVersion;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,18 +26,38 @@ final class Handshake {
   private final Watermark watermark;
   private final ClusterBinding binding;
 
+  /** The cluster of the cache's directory when the client started, and its last stored position. */
+  private final @Nullable UUID initialClusterId;
+
+  private final @Nullable HistoryPosition seenPosition;
+
   Handshake(Session session, ClusterBinding binding) {
     this.session = session;
     this.watermark = session.watermark;
     this.binding = binding;
+    ClusterLineage lineage = session.cache.findLineage(session.options.databaseId());
+    initialClusterId = lineage == null ? null : lineage.clusterId();
+    seenPosition = lineage == null ? null : session.cache.findSeenPosition(lineage.clusterId());
   }
 
+  /**
+   * Until it is verified, a client also presents what earlier processes have seen with its cache
+   * directory, so that it detects lost commits as they would have. A slot of another cluster then
+   * presents no position, since the verdict could not tell the two apart.
+   */
   Hello createHello() {
+    HistoryPosition position = watermark.prepareHandshake();
+    HistoryPosition required = session.getVerification() == null ? seenPosition : null;
+    boolean isForeign =
+        required != null
+            && watermark.getGeneration().findCluster() == null
+            && !Objects.equals(initialClusterId, session.cache.getRecoveredClusterId());
     return new Hello(
         session.options.name(),
-        watermark.prepareHandshake(),
+        isForeign ? null : position,
         session.options.site(),
-        ProductVersion.CURRENT);
+        ProductVersion.CURRENT,
+        required);
   }
 
   /** Returns whether the stream on {@code link} may follow. If not, it has closed the link. */
@@ -67,10 +91,15 @@ final class Handshake {
       }
     } else if (resumed) {
       watermark.getGeneration().bindCluster(cluster);
-    } else if (welcome.verdict() == Verdict.DIVERGED && session.getVerification() != null) {
+    } else if (welcome.verdict() == Verdict.DIVERGED
+        && (session.getVerification() != null
+            || (seenPosition != null && cluster.clusterId().equals(initialClusterId)))) {
       String message =
-          "The history at %s, now at %s, lacks this client's %s: saved commits were lost"
-              .formatted(link.address, welcome.position(), own);
+          "The history at %s, now at %s, lacks this client's %s: saved commits were lost. To accept that, restart the client with an empty cache directory"
+              .formatted(
+                  link.address,
+                  welcome.position(),
+                  session.getVerification() == null ? seenPosition : own);
       LOG.error(message);
       session.stop(() -> new HistoryDivergedException(message));
       return false;

@@ -92,6 +92,7 @@ public abstract class ScriptedSession {
             "test",
             "",
             List.of("a:1", "b:1"),
+            null,
             true,
             getLease(),
             UNAVAILABLE_TIMEOUT,

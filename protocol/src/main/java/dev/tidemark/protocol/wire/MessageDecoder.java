@@ -3,6 +3,7 @@ package dev.tidemark.protocol.wire;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.HistoryPosition;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message;
@@ -94,12 +95,7 @@ final class MessageDecoder {
     return switch (type) {
       case GOODBYE -> new Goodbye(in.getEnum(ERROR_CODES), in.getString());
 
-      case HELLO ->
-          new Hello(
-              in.getString(),
-              in.getBoolean() ? in.getPosition() : null,
-              IdentityCodec.decodeSite(in),
-              TaggedFields.read(in).getString(Tag.PRODUCT_VERSION));
+      case HELLO -> decodeHello(in);
       case CONTROL_HELLO -> new ControlHello(in.getString(), in.getNullableUuid());
       case WELCOME ->
           new Welcome(
@@ -211,6 +207,19 @@ final class MessageDecoder {
     TaggedFields tagged = TaggedFields.read(in);
     return new Pong(
         sendNanos, tagged.getLong(Tag.CLAIMED_OID, 0), tagged.getStrings(Tag.SERVER_ADDRESSES));
+  }
+
+  private static Hello decodeHello(FieldReader in) {
+    String clientName = in.getString();
+    HistoryPosition position = in.getBoolean() ? in.getPosition() : null;
+    String site = IdentityCodec.decodeSite(in);
+    TaggedFields tagged = TaggedFields.read(in);
+    return new Hello(
+        clientName,
+        position,
+        site,
+        tagged.getString(Tag.PRODUCT_VERSION),
+        tagged.findPosition(Tag.REQUIRED_POSITION));
   }
 
   private static Identity decodeIdentity(FieldReader in) {

@@ -254,6 +254,7 @@ final class MessageEncoder {
     }
     out.putString(hello.site());
     TaggedFields.putString(out, Tag.PRODUCT_VERSION, hello.productVersion());
+    TaggedFields.putPosition(out, Tag.REQUIRED_POSITION, hello.requiredPosition());
   }
 
   private static void encodeInvalidations(Invalidations batch, FieldWriter out) {

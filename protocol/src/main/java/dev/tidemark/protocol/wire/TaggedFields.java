@@ -1,11 +1,14 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.HistoryPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The optional fields with which any message may end. A receiver skips those that it does not know,
@@ -26,7 +29,8 @@ final class TaggedFields {
     WRITER,
     OVERDUE,
     SERVER_ADDRESSES,
-    GARBAGE_FLAGS
+    GARBAGE_FLAGS,
+    REQUIRED_POSITION
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -53,10 +57,21 @@ final class TaggedFields {
   /** Appends the field unless {@code values} is empty. */
   static void putStrings(FieldWriter out, Tag tag, List<String> values) {
     if (!values.isEmpty()) {
-      FieldWriter field = new FieldWriter();
-      values.forEach(field::putString);
-      out.putEnum(tag).putBytes(Arrays.copyOf(field.buffer.array(), field.buffer.position()));
+      putField(out, tag, field -> values.forEach(field::putString));
     }
+  }
+
+  /** Appends the field unless {@code position} is null. */
+  static void putPosition(FieldWriter out, Tag tag, @Nullable HistoryPosition position) {
+    if (position != null) {
+      putField(out, tag, field -> field.putPosition(position));
+    }
+  }
+
+  private static void putField(FieldWriter out, Tag tag, Consumer<FieldWriter> encoder) {
+    FieldWriter field = new FieldWriter();
+    encoder.accept(field);
+    out.putEnum(tag).putBytes(Arrays.copyOf(field.buffer.array(), field.buffer.position()));
   }
 
   /** Reads the rest of the message. */
@@ -80,6 +95,13 @@ final class TaggedFields {
     return value == null
         ? absentValue
         : new FieldReader(ByteBuffer.wrap(value), value.length).getLong();
+  }
+
+  @Nullable HistoryPosition findPosition(Tag tag) {
+    byte[] value = values.get(tag);
+    return value == null
+        ? null
+        : new FieldReader(ByteBuffer.wrap(value), value.length).getPosition();
   }
 
   /** Returns an empty list if the field is absent. */

@@ -89,7 +89,9 @@ public final class SampleMessages {
     return List.of(
         new Hello("cliënt", position),
         new Hello("", null),
-        new Hello("site", null, "north", "0.4.0"),
+        new Hello("site", null, "north", "0.4.0", null),
+        new Hello(
+            "required", null, "", "0.5.0", new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5)),
         new ControlHello("operator", null),
         new ControlHello("operator", epochId),
         new Message.Identify(),

@@ -44,6 +44,10 @@ final class ClientHandshake {
     ReplicatedState state = context.state().get();
     HistoryPosition position = hello.position();
     Verdict verdict = position == null ? Verdict.RESET : state.verifyCache(position);
+    HistoryPosition required = hello.requiredPosition();
+    if (required != null && state.verifyCache(required) == Verdict.DIVERGED) {
+      verdict = Verdict.DIVERGED;
+    }
     if (position != null
         && verdict == Verdict.RESUME
         && !context.catchUpReader().canResumeFrom(position.tid())) {

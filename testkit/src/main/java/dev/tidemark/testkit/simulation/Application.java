@@ -405,9 +405,10 @@ final class Application extends Workload {
       case ConflictException _ -> simulator.count(Coverage.CONFLICT);
       case UnavailableException _, CommitOutcomeUnknownException _
           when cluster.hasHistoryChanged()
-              && String.valueOf(failure.getMessage()).contains("but this client uses") ->
+              && String.valueOf(failure.getMessage())
+                  .matches(".*(but this client uses|belongs to database).*") ->
           // Another database has taken the only address, so an operator restarts the client.
-          host.restart(random.nextDurationNanos(1, 500));
+          host.restartWithEmptyCache(random.nextDurationNanos(1, 500));
       case RefusedException refused when refused.getCode() == ErrorCode.DANGLING_REFERENCE -> {}
       case UnavailableException _ -> simulator.count(Coverage.UNAVAILABLE);
       case CommitOutcomeUnknownException _ -> simulator.count(Coverage.OUTCOME_UNKNOWN);
@@ -417,7 +418,7 @@ final class Application extends Workload {
       case HistoryDivergedException _ when cluster.hasHistoryChanged() -> {
         simulator.count(Coverage.HISTORY_DIVERGED);
         if (!String.valueOf(failure.getMessage()).contains("restored")) {
-          host.restart(random.nextDurationNanos(1, 500));
+          host.restartWithEmptyCache(random.nextDurationNanos(1, 500));
         }
       }
       case TidemarkException _ when isExplainedRefusal(String.valueOf(failure.getMessage())) -> {}

@@ -136,6 +136,7 @@ record Scenario(
         name,
         "",
         servers,
+        null,
         random.isHit(0.5),
         lease,
         Duration.ofMillis(random.choose(1000, 10_000)),

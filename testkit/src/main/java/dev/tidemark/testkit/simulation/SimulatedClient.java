@@ -96,6 +96,15 @@ final class SimulatedClient {
 
   /** Closes the client, which stores a last checkpoint, and starts it after {@code delayNanos}. */
   void restart(long delayNanos) {
+    restart(delayNanos, /* keepsCache= */ true);
+  }
+
+  /** An operator accepts another history by deleting the cache directory. */
+  void restartWithEmptyCache(long delayNanos) {
+    restart(delayNanos, /* keepsCache= */ false);
+  }
+
+  private void restart(long delayNanos, boolean keepsCache) {
     Incarnation closing = incarnation;
     if (closing == null) {
       return;
@@ -106,6 +115,7 @@ final class SimulatedClient {
           if (closing.process().isAlive()) {
             closing.cache().close();
             crash(false);
+            files = keepsCache ? files : new MemoryCacheFiles();
             simulator.schedule(delayNanos, this::start);
           }
         };

@@ -44,6 +44,7 @@ class FailedDeliveryTest implements SessionObserver {
               "test",
               "",
               List.of(server.getAddress()),
+              null,
               false,
               TIMEOUT,
               TIMEOUT,

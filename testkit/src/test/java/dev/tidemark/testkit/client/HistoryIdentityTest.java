@@ -52,7 +52,7 @@ class HistoryIdentityTest {
 
   @ParameterizedTest
   @EnumSource
-  void cacheIsDiscardedAgainstAnOldCopyOfTheData(ServerTid serverTid) throws IOException {
+  void restartedClientRefusesAnOldCopyOfTheData(ServerTid serverTid) throws IOException {
     long oid = createAndCopyDatabase();
     String originalAddress = FreePorts.findAddress();
     String copyAddress = FreePorts.findAddress();
@@ -70,10 +70,12 @@ class HistoryIdentityTest {
         }
       }
 
-      try (TidemarkClient client = connect(copyAddress, "cache")) {
+      assertThatThrownBy(() -> connect(copyAddress, "cache").close())
+          .isInstanceOf(HistoryDivergedException.class)
+          .hasMessageContaining("empty cache directory");
+      try (TidemarkClient client = connect(copyAddress, "empty")) {
         assertThat(Long.signum(client.getLastTid() - cacheTid)).isEqualTo(serverTid.sign);
         assertThat(readText(client, oid)).isEqualTo("in both");
-        assertThat(client.getStatistics().cacheResetCount()).isEqualTo(1);
       }
     }
   }
@@ -96,7 +98,7 @@ class HistoryIdentityTest {
   }
 
   @Test
-  void anotherDatabaseAtTheSameAddressIsUnavailableToARunningClientAndResetsAStartingOne() {
+  void anotherDatabaseAtTheSameAddressIsUnavailableUnlessTheClientNamesIt() {
     String address = FreePorts.findAddress();
     EmbeddedServer first = startServer("first", address);
     TidemarkClient running =
@@ -117,7 +119,8 @@ class HistoryIdentityTest {
             .isInstanceOf(UnavailableException.class)
             .hasMessageContaining(other.getClusterIdentity().formatName());
       }
-      try (TidemarkClient starting = connect(address, "cache")) {
+      String namedAddress = other.getClusterIdentity().databaseId() + "@" + address;
+      try (TidemarkClient starting = connect(namedAddress, "cache")) {
         assertThat(readText(starting, TidemarkClient.ROOT_OID)).isEqualTo("second database");
       }
     }

@@ -79,9 +79,8 @@ public final class ClusterTally {
    * Chooses the cluster for a caller that is bound to none. A cluster needs a majority of the
    * addresses. The only one that answered may instead have all of its members among them, and at
    * least two, because some addresses may have been reused. Even then it needs half of the
-   * addresses if there is evidence of another cluster that is down: it is a copy, or the cache is
-   * of another database. Failing that, the cache's own cluster needs only one address, as does a
-   * cluster that has retired it.
+   * addresses if there is evidence of another cluster that is down: it is a copy. Failing that, the
+   * cache's own cluster needs only one address, as does a cluster that has retired it.
    */
   public Choice chooseCluster() {
     if (answers.isEmpty()) {
@@ -94,9 +93,7 @@ public final class ClusterTally {
     int addressCount = listDistinctAddresses().size();
     for (ClusterIdentity cluster : listUsableClusters()) {
       long supportCount = countSupport(cluster);
-      boolean suspect =
-          !cluster.ancestors().isEmpty()
-              || (ownCluster != null && !ownCluster.databaseId().equals(cluster.databaseId()));
+      boolean suspect = !cluster.ancestors().isEmpty();
       boolean allMembersListed = supportCount >= Math.max(2, countMembers(cluster));
       if (2 * supportCount > addressCount
           || (listClusters().size() == 1
@@ -112,18 +109,18 @@ public final class ClusterTally {
         .orElseGet(this::createRejection);
   }
 
-  /** Explains why a client of {@code ownCluster} does not use one of its ancestors. */
-  public static String describeAncestorRefusal(ClusterLineage ownCluster) {
-    return ("a restore or a recovery has replaced it with cluster %s, which this client's cache belongs to."
-            + " To return to the abandoned history, restart the client with an empty cache directory")
-        .formatted(ownCluster.clusterId());
+  private @Nullable String findRefusal(ClusterIdentity cluster) {
+    return ownCluster == null ? null : ownCluster.findRefusal(cluster);
   }
 
   private Rejected createRejection() {
-    if (ownCluster != null && listClusters().stream().anyMatch(ownCluster::descendsFrom)) {
-      return new Rejected(
-          "An ancestor answers (%s), but %s"
-              .formatted(describeAddresses(), describeAncestorRefusal(ownCluster)));
+    for (ClusterIdentity cluster : listClusters()) {
+      String refusal = findRefusal(cluster);
+      if (refusal != null) {
+        return new Rejected(
+            "%s answers (%s), but %s"
+                .formatted(cluster.formatName(), describeAddresses(), refusal));
+      }
     }
     return new Rejected(
         (answers.values().stream().allMatch(Identity::standalone)
@@ -195,7 +192,7 @@ public final class ClusterTally {
   private List<Identity> listUsableAnswers() {
     return answers.values().stream()
         .filter(answer -> addresses.size() == 1 || isUsableAmongSeveral(answer))
-        .filter(answer -> ownCluster == null || !ownCluster.descendsFrom(answer.cluster()))
+        .filter(answer -> findRefusal(answer.cluster()) == null)
         .filter(answer -> !isRetired(answer))
         .toList();
   }
