@@ -115,7 +115,8 @@ class CacheDirectoryIdentityTest {
   /** Leaves the value 1 in "original", in its copy "snapshot", and in "restored". */
   private void createHistoryAndTwoSlots() throws IOException {
     try (EmbeddedServer _ = startServer("original");
-        TidemarkClient writer = TidemarkClient.builder().servers(address).inMemoryCache().connect()) {
+        TidemarkClient writer =
+            TidemarkClient.builder().servers(address).inMemoryCache().connect()) {
       storeValue(writer, 1);
       try (TidemarkClient _ = awaitOutcome().until(this::connectClient, _ -> true);
           TidemarkClient _ = awaitOutcome().until(this::connectClient, _ -> true)) {
