@@ -11,6 +11,7 @@ import dev.tidemark.objects.index.StoredCollection.State;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.CountMap;
 import dev.tidemark.objects.query.CountMap.KeyCount;
+import dev.tidemark.objects.schema.FieldNames;
 import dev.tidemark.objects.value.Decoded;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ final class CollectionVersion {
   private final long generation;
   private final long startTid;
   private final Map<String, Set<String>> fieldNamesByIndex = new HashMap<>();
+  private final Map<String, Set<List<String>>> fieldsByIndex = new HashMap<>();
   private final Set<String> fieldNames = new HashSet<>();
   private final Set<String> outdatedNames = new HashSet<>();
 
@@ -59,6 +61,8 @@ final class CollectionVersion {
       Set<String> names =
           index.definition().map(IndexDefinition::collectFieldNames).orElse(Set.of());
       fieldNamesByIndex.put(index.name(), names);
+      fieldsByIndex.put(
+          index.name(), index.definition().map(IndexDefinition::collectFields).orElse(Set.of()));
       fieldNames.addAll(names);
       if (!isProtected || index.getDefinition().hasOtherTokenizer()) {
         outdatedNames.add(index.name());
@@ -108,6 +112,17 @@ final class CollectionVersion {
   boolean hasEqualFields(StoredIndex index, KeyEvaluator first, KeyEvaluator second) {
     Set<String> names = Objects.requireNonNull(fieldNamesByIndex.get(index.name()));
     return first.getMember().hasEqualFields(second.getMember(), names);
+  }
+
+  /** Returns whether {@code index} reads a field only under an alias of one of {@code fields}. */
+  boolean readsFormerName(StoredIndex index, List<FieldNames> fields) {
+    for (FieldNames names : fields) {
+      if (Objects.requireNonNull(fieldsByIndex.get(index.name())).stream()
+          .anyMatch(names::isRenamedFrom)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean needsRebuild() {
@@ -176,7 +191,7 @@ final class CollectionVersion {
 
   /** Returns the stored index of {@code declared}, or throws unless queries can use it. */
   StoredIndex getCompleteIndex(ObjectSnapshot snapshot, Index<?, ?, ?> declared) {
-    StoredIndex index = findDeclaredIndex(declared);
+    StoredIndex index = findDeclaredIndex(snapshot, declared);
     if (!isProtected || (index != null && isOutdated(index))) {
       throw createRebuildException();
     }
@@ -190,15 +205,12 @@ final class CollectionVersion {
 
   /** Returns the stored index with the name of {@code declared}, or throws if they differ. */
   @SuppressWarnings("ReferenceEquality")
-  @Nullable StoredIndex findDeclaredIndex(Index<?, ?, ?> declared) {
+  @Nullable StoredIndex findDeclaredIndex(ObjectSnapshot snapshot, Index<?, ?, ?> declared) {
     StoredIndex index = stored.findIndex(declared.name);
     if (index != null && matchedDeclarations.get(declared.name) != declared) {
-      if (index.definition().isPresent()
-          && !index.getDefinition().matchesDeclaration(declared.definition)) {
-        throw new SchemaException(
-            "The index %s of the collection %s is stored as %s, but declared as %s. Give a changed index a new name"
-                .formatted(
-                    declared.name, stored.name(), index.getDefinition(), declared.definition));
+      if (index.definition().isPresent()) {
+        snapshot.database.declarationChecker.checkDeclaration(
+            snapshot, stored, index, declared.definition);
       }
       matchedDeclarations.put(declared.name, declared);
     }

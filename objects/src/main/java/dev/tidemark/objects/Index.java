@@ -207,7 +207,8 @@ public final class Index<T, K, V> {
       KeyFunction<?, ?> function) {
     try {
       KeyExpression result =
-          KeyTranslator.translateFunction(memberType, Objects.requireNonNull(function, "function"));
+          KeyTranslator.translateFunction(
+              memberType, isList, Objects.requireNonNull(function, "function"));
       return new Projection(
           codec.layout(),
           isList

@@ -54,7 +54,7 @@ final class IndexLifecycle {
   void startBuild(Index<?, ?, ?> declared) {
     collection.checkWritable();
     StoredCollection stored = collection.stored;
-    if (collection.findDeclaredIndex(declared) == null) {
+    if (collection.findDeclaredIndex(transaction, declared) == null) {
       stored =
           stored.addIndex(
               createIndex(

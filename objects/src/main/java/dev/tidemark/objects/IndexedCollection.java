@@ -235,9 +235,18 @@ public final class IndexedCollection<T> {
   /**
    * Has every writer maintain the number of members, and counts the existing ones beside them. It
    * writes nothing if that count is complete, so an application can call it at each start.
+   *
+   * @throws IncompleteIndexException if it must write, but an index has another {@link
+   *     Words#VERSION}
    */
   public void buildMemberCount() {
-    startRebuild();
+    if (database.<Boolean>read(
+        snapshot ->
+            readCollection(snapshot).findCompleteCounts(StoredCollection.MEMBER_COUNT_NAME)
+                != null)) {
+      return;
+    }
+    startRebuildIfUnprotected();
     database.execute(transaction -> admin.openLifecycle(transaction).startMemberCount());
     admin.finishBuilds(StoredCollection.MEMBER_COUNT_NAME::equals);
   }
@@ -255,7 +264,7 @@ public final class IndexedCollection<T> {
   /** Returns whether queries can use {@code index}, with its counts, in {@code snapshot}. */
   public boolean isComplete(ObjectSnapshot snapshot, Index<T, ?, ?> index) {
     CollectionVersion collection = readCollection(snapshot);
-    return collection.isComplete(collection.findDeclaredIndex(index))
+    return collection.isComplete(collection.findDeclaredIndex(snapshot, index))
         && (!index.isCounted || collection.findCompleteCounts(index.name) != null);
   }
 
@@ -270,12 +279,18 @@ public final class IndexedCollection<T> {
   /**
    * Defines {@code index} and adds the existing members, in short transactions beside other
    * writers, and returns once it is complete. After any failure, a call from any process resumes
-   * the build. It first starts any {@linkplain #rebuildIndexes rebuild} that the collection needs.
+   * the build. It first starts the {@linkplain #rebuildIndexes rebuild} of a collection of release
+   * 0.2 or 0.3.
    *
+   * @throws IncompleteIndexException if it must write, but an index has another {@link
+   *     Words#VERSION}
    * @throws UniqueViolationException if two members have one key; change one and call it again
    */
   public void buildIndex(Index<T, ?, ?> index) {
-    startRebuild();
+    if (database.<Boolean>read(snapshot -> isComplete(snapshot, index))) {
+      return;
+    }
+    startRebuildIfUnprotected();
     defineIndex(index);
     admin.finishBuilds(index.name::equals);
     // Throws if a concurrent call has dropped it.
@@ -295,7 +310,7 @@ public final class IndexedCollection<T> {
    *     names, and call it again
    */
   public void rebuildIndexes() {
-    startRebuild();
+    database.execute(this::startRebuild);
     admin.finishBuilds();
   }
 
@@ -330,10 +345,21 @@ public final class IndexedCollection<T> {
     return memberType.cast(value);
   }
 
-  private void startRebuild() {
+  private void startRebuild(ObjectTransaction transaction) {
+    admin.openLifecycle(transaction).startRebuild(Set.of(), declarations, getTypeNames());
+  }
+
+  /**
+   * No process can use the indexes of an unprotected collection. Those of another tokenizer serve
+   * other processes, so only {@link #rebuildIndexes} replaces them.
+   */
+  private void startRebuildIfUnprotected() {
     database.execute(
-        transaction ->
-            admin.openLifecycle(transaction).startRebuild(Set.of(), declarations, getTypeNames()));
+        transaction -> {
+          if (!readCollection(transaction).isProtected) {
+            startRebuild(transaction);
+          }
+        });
   }
 
   CollectionVersion readCollection(ObjectSnapshot snapshot) {
@@ -357,7 +383,7 @@ public final class IndexedCollection<T> {
           "The collection %s has members of the types %s, not %s. If that type was renamed, keep its former name in @StoredType(aliases)"
               .formatted(name, storedTypes, memberType.getName()));
     }
-    declarations.forEach(collection::findDeclaredIndex);
+    declarations.forEach(declared -> collection.findDeclaredIndex(transaction, declared));
     return existing.get();
   }
 

@@ -70,7 +70,9 @@ final class JoinFields {
 
   private static List<Scalar> listScalars(Projection projection, boolean hasExpressions) {
     List<KeyExpression> expressions = new ArrayList<>();
-    collectComponents(projection.expression(), expressions);
+    // A guard gives no key, so it does not matter where the entries hold the value.
+    KeyExpression value = projection.expression().removeGuards();
+    collectComponents(value, expressions);
     List<String> layouts = projection.getKeyLayout().listScalarLayouts();
     List<Scalar> scalars = new ArrayList<>();
     for (String layout : layouts) {
@@ -79,9 +81,7 @@ final class JoinFields {
           expressions.size() == layouts.size()
               ? expressions.get(scalars.size())
               : KeyExpression.createNode(
-                  KeyOperator.ELEMENT,
-                  projection.expression(),
-                  KeyExpression.createInteger(scalars.size()));
+                  KeyOperator.ELEMENT, value, KeyExpression.createInteger(scalars.size()));
       scalars.add(new Scalar(layout, hasExpressions ? expression : null));
     }
     return scalars;

@@ -5,6 +5,7 @@ import dev.tidemark.objects.expression.KeyEvaluator;
 import dev.tidemark.objects.index.MemberEntries;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.schema.FieldNames;
+import dev.tidemark.objects.schema.ReachableTypes;
 import dev.tidemark.objects.schema.RecordShape;
 import dev.tidemark.objects.schema.TypeIdentity;
 import dev.tidemark.objects.value.Membership;
@@ -115,16 +116,22 @@ final class MemberWriter implements ObjectWriter {
             : collection.createEvaluator(oid, Objects.requireNonNull(previous.data()));
     KeyEvaluator after = data == null ? null : collection.createEvaluator(oid, data);
     EntryChanges changes = new EntryChanges(transaction, collection, oid);
+    List<FieldNames> aliasedFields =
+        value == null ? List.of() : ReachableTypes.listAliasedFields(value.getClass());
     for (StoredIndex index : collection.indexes) {
       if (isDamaged) {
         changes.addRemovals(index, scanEntryKeys(transaction, index));
       }
-      if (before == null || after == null || !collection.hasEqualFields(index, before, after)) {
+      // Equal fields do not exclude a rename: both versions may lack the former name.
+      if (before == null
+          || after == null
+          || !collection.hasEqualFields(index, before, after)
+          || collection.readsFormerName(index, aliasedFields)) {
         addChange(changes, index, before, after);
       }
     }
-    if (after != null && !after.getAbsentNames().isEmpty()) {
-      RecordShape.visitValues(value, part -> checkNotRenamed(part, after.getAbsentNames()));
+    if (after != null && !aliasedFields.isEmpty() && !after.getAbsentFields().isEmpty()) {
+      RecordShape.visitValues(value, part -> checkNotRenamed(part, after.getAbsentFields()));
     }
     transaction.unwrapInternal().runProtectedWrites(ObjectKind.PROTECTED, objectWrite);
     transaction.runOrDoom(
@@ -201,14 +208,13 @@ final class MemberWriter implements ObjectWriter {
   }
 
   /** An index would take a field that is written under a new name for an absent one. */
-  private void checkNotRenamed(Object part, List<String> absentNames) {
+  private void checkNotRenamed(Object part, List<List<String>> absentFields) {
     if (!(part instanceof Record)) {
       return;
     }
     for (RecordComponent component : RecordShape.getInstance(part.getClass()).components) {
       FieldNames names = FieldNames.fromComponent(component);
-      if (!absentNames.contains(names.name())
-          && names.aliases().stream().anyMatch(absentNames::contains)) {
+      if (absentFields.stream().anyMatch(names::isRenamedFrom)) {
         throw new SchemaException(
             "An index of the collection %s reads the field %s only under a former name of %s. Build it again under a new index name, and drop the old one"
                 .formatted(collection.stored.name(), names.name(), names.aliases()));

@@ -59,6 +59,8 @@ public final class ObjectDatabase {
 
   final Map<Long, CollectionVersion> collectionVersions = new ConcurrentHashMap<>();
 
+  final DeclarationChecker declarationChecker = new DeclarationChecker();
+
   private final TidemarkClient client;
 
   private ObjectDatabase(TidemarkClient client, ObjectCodec codec, DecodedCache decodedCache) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -36,6 +37,19 @@ class IndexEvolutionTest {
   record IdentifiedPost(String slug, @StoredField(defaultToEmpty = true) UUID id) {
     IdentifiedPost {
       id = id == null ? UUID.randomUUID() : id;
+    }
+  }
+
+  @StoredType(name = "Post")
+  record EmptyPost() {}
+
+  @StoredType(name = "Post")
+  record PathPost(String path) {}
+
+  @StoredType(name = "Post")
+  record DefaultSlugPost(String slug) {
+    DefaultSlugPost {
+      slug = slug == null ? "general" : slug;
     }
   }
 
@@ -110,6 +124,45 @@ class IndexEvolutionTest {
     renamed.run(tx -> tx.set(member, new RenamedPost("new")));
     assertThat(renamed.<List<RenamedPost>>read(tx -> renamedPosts.select(tx, byPath).listValues()))
         .containsExactly(new RenamedPost("new"));
+  }
+
+  @Test
+  void newStoredNameIsRefusedForAMemberThatLacksTheField() {
+    ObjectDatabase oldest = openVersion(EmptyPost.class);
+    var oldestPosts = oldest.openCollection(name, EmptyPost.class);
+    long oid = oldest.run(tx -> oldestPosts.insert(tx, new EmptyPost())).oid();
+    ObjectDatabase renamed = openVersion(RenamedPost.class);
+    assertThatThrownBy(() -> renamed.run(tx -> tx.set(new Ref<>(oid), new RenamedPost("first"))))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("only under a former name");
+  }
+
+  @Test
+  void defaultThatAConstructorStartsToSupplyIsAnotherDefinition() {
+    var bySlug =
+        Index.declareUnique("bySlug", DefaultSlugPost.class, String.class, DefaultSlugPost::slug);
+    assertThatThrownBy(
+            () ->
+                openVersion(DefaultSlugPost.class)
+                    .openCollection(name, DefaultSlugPost.class, bySlug))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining(
+            "stored as UNIQUE(string: slug), but declared as UNIQUE(string: slug!)");
+  }
+
+  @Test
+  void addedAliasIsRefusedIfAMemberIsStoredUnderIt() {
+    var bySlug = Index.declareUnique("bySlug", AliasedPost.class, String.class, AliasedPost::slug);
+    posts.insertAll(IntStream.range(0, 600).mapToObj(number -> new Post("post" + number)));
+    openVersion(AliasedPost.class).openCollection(name, AliasedPost.class, bySlug);
+
+    ObjectDatabase oldest = openVersion(PathPost.class);
+    var oldestPosts = oldest.openCollection(name, PathPost.class);
+    long oid = oldest.run(tx -> oldestPosts.insert(tx, new PathPost("old"))).oid();
+    assertThatThrownBy(
+            () -> openVersion(AliasedPost.class).openCollection(name, AliasedPost.class, bySlug))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining("gives object %s other entries", oid);
   }
 
   @Test

@@ -169,6 +169,29 @@ class IndexRebuildTest {
   }
 
   @Test
+  void onlyARebuildReplacesTheIndexOfAnotherTokenizer() {
+    var byWord =
+        Index.declareMultiValued(
+            "byWord", Post.class, String.class, post -> Words.splitText(post.slug()));
+    var byLength =
+        Index.declareNonUnique("byLength", Post.class, int.class, post -> post.slug().length());
+    IndexedCollection<Post> counted =
+        database.openCollection("counted", Post.class, BY_SLUG, byWord);
+    IndexedCollection<Post> uncounted = database.openCollection("uncounted", Post.class, byWord);
+    counted.buildMemberCount();
+    storeOtherTokenizer(counted, byWord);
+    storeOtherTokenizer(uncounted, byWord);
+
+    long lastTid = client.getLastTid();
+    counted.buildMemberCount();
+    counted.buildIndex(BY_SLUG);
+    assertNeedsRebuild(() -> counted.buildIndex(byWord));
+    assertNeedsRebuild(() -> counted.buildIndex(byLength));
+    assertNeedsRebuild(uncounted::buildMemberCount);
+    assertThat(client.getLastTid()).isEqualTo(lastTid);
+  }
+
+  @Test
   void buildIncludesMemberThatCommitsDuringItsFirstTransaction() {
     IndexedCollection<Post> posts = database.openCollection("new", Post.class);
     Ref<Post> late = database.run(tx -> tx.create(new Post("late")));

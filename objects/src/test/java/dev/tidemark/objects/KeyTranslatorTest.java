@@ -2,7 +2,10 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchRuntimeException;
 
+import dev.tidemark.objects.expression.DeclarationMatch;
+import dev.tidemark.objects.expression.IndexDefinition;
 import dev.tidemark.objects.expression.KeyEvaluator;
 import dev.tidemark.objects.expression.StoredFields;
 import dev.tidemark.objects.index.MemberEntries;
@@ -98,6 +101,35 @@ class KeyTranslatorTest {
   }
 
   record Byline(Author author) {}
+
+  record Review(Author author, Optional<Byline> editor, Integer stars, List<Byline> bylines) {}
+
+  record Email(String address) {
+    @Override
+    public String address() {
+      return address.toLowerCase(Locale.ROOT);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Email email && address().equals(email.address());
+    }
+
+    @Override
+    public int hashCode() {
+      return address().hashCode();
+    }
+  }
+
+  @StoredType(name = "Label")
+  record OldLabel(int rank) {}
+
+  @StoredType(name = "Label")
+  record Label<T, L>(int rank, @StoredField(defaultValue = "a") T section, L tags) {}
+
+  record OldLabeled(OldLabel label) {}
+
+  record Labeled(Label<String, List<String>> label) {}
 
   record LinkList(List<URI> links) {}
 
@@ -412,12 +444,117 @@ class KeyTranslatorTest {
   }
 
   @Test
-  void nullOnThePathGivesANullOperandWhereJavaThrows() {
-    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name())).isEmpty();
-    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name() + "a"))
-        .containsExactly("6e756c6c6100");
-    assertThat(computeKeysWithoutAuthor(byline -> byline.author().name().equals("") ? "a" : "b"))
-        .containsExactly("6200");
+  void dereferenceOfNullGivesNoKey() {
+    assertNullsMatch(review -> review.author().name());
+    assertNullsMatch(review -> review.author().name() + "a");
+    assertNullsMatch(review -> review.author().name().equals("") ? "a" : "b");
+    assertNullsMatch(review -> review.author().rank() >= 1 ? "a" : "b");
+    assertNullsMatch(review -> review.author().rank() < 1 ? "a" : "b");
+    assertNullsMatch(review -> review.stars() == 1 ? "a" : "b");
+    assertNullsMatch(review -> review.stars() == null || review.stars() > 0 ? "a" : "b");
+    assertNullsMatch(
+        review -> review.author() != null && review.author().name().isBlank() ? "a" : "b");
+    assertNullsMatch(review -> review.stars() == null ? "a" : review.author().name().trim());
+    assertNullsMatch(
+        review -> review.stars() == null ? "a" : normalizeText(review.author().name()) + "b");
+    assertNullsMatch(review -> Objects.requireNonNullElse(review.author().name(), "a"));
+    assertNullsMatch(review -> review.editor().map(Byline::author).map(Author::name).orElse("a"));
+    assertNullsMatch(review -> review.editor().map(editor -> editor.author().name()).orElse("a"));
+    assertNullsMatch(review -> review.editor().orElseThrow().author() == null ? "a" : "b");
+    assertNullsMatch(review -> Words.createKey(review.author().name()) + "a");
+    assertNullsMatch(
+        review ->
+            ""
+                + review.bylines().stream()
+                    .filter(each -> each.author().rank() >= 1)
+                    .toList()
+                    .size());
+  }
+
+  @Test
+  void dereferenceOfNullInAStreamOmitsOnlyThatKey() {
+    var index =
+        Index.declareMultiValued(
+            "index",
+            Review.class,
+            String.class,
+            review ->
+                review.bylines().stream()
+                    .map(byline -> byline.author().name())
+                    .map(name -> name + "b")
+                    .toList());
+    List<Byline> bylines = List.of(new Byline(null), new Byline(new Author("a", 1)));
+    assertThat(computeKeys(index, new Review(null, Optional.empty(), 1, bylines)))
+        .containsExactly("6162002101");
+  }
+
+  @Test
+  void functionThatPropagatesNullHasNoGuard() {
+    assertThat(
+            Index.declareUnique(
+                    "a",
+                    Post.class,
+                    String.class,
+                    post ->
+                        post.featured() && !post.tags().isEmpty()
+                            ? post.author().name().trim()
+                            : null)
+                .toString())
+        .doesNotContain("throws");
+  }
+
+  @Test
+  void guardedDeclarationMatchesTheDefinitionOfRelease04ButNoOtherGuard() {
+    IndexDefinition guarded =
+        Index.declareUnique(
+                "a",
+                Review.class,
+                String.class,
+                review -> Objects.requireNonNullElse(review.author().name(), "a"))
+            .definition;
+    IndexDefinition unguarded =
+        Index.declareUnique(
+                "a",
+                Review.class,
+                String.class,
+                review -> Optional.ofNullable(review.author()).map(Author::name).orElse("a"))
+            .definition;
+    assertThat(guarded.key().expression().removeGuards()).isEqualTo(unguarded.key().expression());
+    assertThat(new DeclarationMatch(unguarded, guarded).isMatch()).isTrue();
+    assertThat(new DeclarationMatch(guarded, unguarded).isMatch()).isFalse();
+  }
+
+  @Test
+  void keyRecordIsIndexedThroughItsAccessors() {
+    assertKeysMatch(Email.class, post -> new Email(post.title()));
+    assertKeysMatch(Email.class, post -> post.featured() ? new Email(post.title()) : null);
+    assertListsMatch(Email.class, post -> post.tags().stream().map(Email::new).toList());
+    assertRefused(
+        post -> new TaggedPage(1, post.tags(), List.of()).tags().getFirst(),
+        "accessor may change TaggedPage.tags");
+  }
+
+  @Test
+  void absentComponentOfAGenericRecordHasTheDefaultOfItsTypeArgument() {
+    OldLabeled old = new OldLabeled(new OldLabel(1));
+    var bySection =
+        Index.declareUnique("a", Labeled.class, String.class, each -> each.label().section());
+    assertThat(computeKeys(bySection, old)).containsExactly("6100");
+    var byTagCount =
+        Index.declareUnique(
+            "a", Labeled.class, String.class, each -> "" + each.label().tags().size());
+    assertThat(computeKeys(byTagCount, old)).containsExactly("3000");
+  }
+
+  @Test
+  @SuppressWarnings("StringSplitter")
+  void splitNeedsNoStackThatGrowsWithTheText() {
+    var index =
+        Index.declareMultiValued(
+            "index", Page.class, String.class, page -> List.of(page.title().split("(,|\\s)+")));
+    assertThat(computeKeys(index, new Page(1, "a" + " ,".repeat(500_000) + "b")))
+        .containsExactly("61002101", "62002101");
+    assertRefused(post -> post.title().split("(,|\\s)+;")[0], "repeats a group");
   }
 
   @Test
@@ -459,9 +596,26 @@ class KeyTranslatorTest {
     assertThat(CaseMapping.toLowerCase("ÄᎠB", 8)).isEqualTo("äꭰb");
   }
 
-  private static List<String> computeKeysWithoutAuthor(KeyFunction<Byline, String> function) {
-    return computeKeys(
-        Index.declareUnique("index", Byline.class, String.class, function), new Byline(null));
+  /** Compares on every combination of nulls. An exception in Java counts as no key. */
+  private static void assertNullsMatch(KeyFunction<Review, String> function) {
+    var index = Index.declareUnique("index", Review.class, String.class, function);
+    List<Author> authors =
+        Arrays.asList(null, new Author(null, 0), new Author("", 0), new Author("x", 1));
+    for (Author author : authors) {
+      for (Author other : authors) {
+        for (Integer stars : Arrays.asList(null, 0, 1)) {
+          for (Optional<Byline> editor :
+              List.of(Optional.<Byline>empty(), Optional.of(new Byline(other)))) {
+            Review review = new Review(author, editor, stars, List.of(new Byline(other)));
+            String[] key = {null};
+            var _ = catchRuntimeException(() -> key[0] = function.apply(review));
+            assertThat(computeKeys(index, review))
+                .as("%s of %s", index, review)
+                .isEqualTo(encodeKeys(index, Stream.of(key), ""));
+          }
+        }
+      }
+    }
   }
 
   private static String normalizeText(String text) {

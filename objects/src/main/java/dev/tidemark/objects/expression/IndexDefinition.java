@@ -1,6 +1,7 @@
 package dev.tidemark.objects.expression;
 
 import dev.tidemark.objects.StoredType;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,10 +30,6 @@ public record IndexDefinition(
       return KeyLayout.getInstance(layout);
     }
 
-    boolean matchesDeclaration(Projection declared) {
-      return layout.equals(declared.layout) && expression.matchesDeclaration(declared.expression);
-    }
-
     Projection withCurrentTokenizer() {
       return new Projection(layout, expression.withCurrentTokenizer());
     }
@@ -45,10 +42,15 @@ public record IndexDefinition(
 
   /** Returns the stored names of all fields that it reads, at any depth. */
   public Set<String> collectFieldNames() {
+    return collectFields().stream().flatMap(List::stream).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns each field that it reads, as the list of the field's names. */
+  public Set<List<String>> collectFields() {
     return streamExpressions()
         .flatMap(KeyExpression::streamNodes)
         .filter(node -> node.operator() == KeyOperator.FIELD)
-        .flatMap(field -> field.arguments().stream())
+        .map(KeyExpression::arguments)
         .collect(Collectors.toUnmodifiableSet());
   }
 
@@ -60,15 +62,6 @@ public record IndexDefinition(
   /** Returns whether a key may be a word's, which keeps only the start of a long word. */
   public boolean hasWordKeys() {
     return key.expression().streamNodes().anyMatch(KeyExpression::usesTokenizer);
-  }
-
-  /** See {@link KeyExpression#matchesDeclaration}. It ignores the version of the tokenizer. */
-  public boolean matchesDeclaration(IndexDefinition declared) {
-    IndexDefinition current = withCurrentTokenizer();
-    return kind == declared.kind
-        && current.key.matchesDeclaration(declared.key)
-        && matchesProjection(current.order, declared.order)
-        && matchesProjection(current.included, declared.included);
   }
 
   public IndexDefinition withCurrentTokenizer() {
@@ -97,11 +90,5 @@ public record IndexDefinition(
     return Stream.of(Optional.of(key), order, included)
         .flatMap(Optional::stream)
         .map(Projection::expression);
-  }
-
-  private static boolean matchesProjection(
-      Optional<Projection> stored, Optional<Projection> declared) {
-    return stored.isPresent() == declared.isPresent()
-        && (stored.isEmpty() || stored.get().matchesDeclaration(declared.orElseThrow()));
   }
 }

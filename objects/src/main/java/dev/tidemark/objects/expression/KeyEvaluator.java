@@ -1,6 +1,7 @@
 package dev.tidemark.objects.expression;
 
 import dev.tidemark.objects.text.CaseMapping;
+import dev.tidemark.objects.text.SplitPatterns;
 import dev.tidemark.objects.text.TokenizedText;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ public final class KeyEvaluator {
 
   private final StoredFields member;
   private final Map<String, @Nullable Object> elementByVariable = new HashMap<>(0);
-  private final List<String> absentNames = new ArrayList<>(0);
+  private final List<List<String>> absentFields = new ArrayList<>(0);
 
   public KeyEvaluator(StoredFields member) {
     this.member = member;
@@ -38,9 +39,9 @@ public final class KeyEvaluator {
     return member;
   }
 
-  /** Returns the names of the fields that were read so far, but were absent. */
-  public List<String> getAbsentNames() {
-    return absentNames;
+  /** Returns the fields that were read so far but were absent, each as the list of its names. */
+  public List<List<String>> getAbsentFields() {
+    return absentFields;
   }
 
   /**
@@ -88,7 +89,7 @@ public final class KeyEvaluator {
     if (field.operands().size() == 1) {
       throw new AbsentFieldException(field.arguments().getFirst());
     }
-    absentNames.addAll(field.arguments());
+    absentFields.add(field.arguments());
     return evaluateExpression(field.operands().getLast());
   }
 
@@ -146,7 +147,7 @@ public final class KeyEvaluator {
           ((String) first).substring(((Long) values.get(1)).intValue(), ((Long) last).intValue());
       case STRIP -> ((String) first).strip();
       case TRIM -> ((String) first).trim();
-      case SPLIT -> List.of(((String) first).split(argument, 0));
+      case SPLIT -> SplitPatterns.splitText((String) first, argument);
       case LOWER_CASE -> CaseMapping.toLowerCase((String) first, Integer.parseInt(argument));
       case UPPER_CASE -> CaseMapping.toUpperCase((String) first, Integer.parseInt(argument));
       case WORDS -> new TokenizedText((String) first);

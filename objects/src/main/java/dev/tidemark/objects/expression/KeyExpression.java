@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +20,8 @@ public record KeyExpression(
   public static final KeyExpression FALSE = createInteger(0);
   public static final KeyExpression TRUE = createInteger(1);
   public static final KeyExpression EMPTY_LIST = createNode(KeyOperator.LIST);
+
+  private static final String GUARD_ARGUMENT = "throws";
 
   public static KeyExpression createNode(KeyOperator operator, KeyExpression... operands) {
     return new KeyExpression(operator, List.of(operands), List.of());
@@ -76,18 +77,34 @@ public record KeyExpression(
   }
 
   /**
-   * Returns whether this stored expression gives the results of {@code declared} for all data that
-   * the declaring code writes. Aliases and constructors may differ.
+   * Returns {@code value}, or null if {@code failure} holds. Such a <i>guard</i> stands for an
+   * exception of the Java function. It is an {@link KeyOperator#IF} with an argument.
    */
-  boolean matchesDeclaration(KeyExpression declared) {
-    boolean isField = operator == KeyOperator.FIELD;
-    return operator == declared.operator
-        && (isField
-            ? arguments.contains(declared.arguments.getFirst())
-            : arguments.equals(declared.arguments) && operands.size() == declared.operands.size())
-        && IntStream.range(0, Math.min(operands.size(), declared.operands.size()))
-            .allMatch(
-                index -> operands.get(index).matchesDeclaration(declared.operands.get(index)));
+  public static KeyExpression createGuard(KeyExpression failure, KeyExpression value) {
+    return failure.equals(FALSE)
+        ? value
+        : createNode(KeyOperator.IF, GUARD_ARGUMENT, failure, NULL, value);
+  }
+
+  /** Returns the value of this guard, or this expression if it is no guard. */
+  public KeyExpression skipGuard() {
+    return operator == KeyOperator.IF && !arguments.isEmpty() ? operands.getLast() : this;
+  }
+
+  /** Returns the expression without guards, at any depth. */
+  public KeyExpression removeGuards() {
+    KeyExpression value = skipGuard();
+    return new KeyExpression(
+        value.operator,
+        value.operands.stream().map(KeyExpression::removeGuards).toList(),
+        value.arguments);
+  }
+
+  /** Returns the nodes of {@link #removeGuards}, lazily. */
+  public Stream<KeyExpression> streamValueNodes() {
+    KeyExpression value = skipGuard();
+    return Stream.concat(
+        Stream.of(value), value.operands.stream().flatMap(KeyExpression::streamValueNodes));
   }
 
   /** Returns the expression with this process's tokenizer. */
@@ -124,8 +141,10 @@ public record KeyExpression(
       parts.add(operands.getFirst().toString());
     }
     parts.add(String.join("|", arguments));
-    boolean hasDeclaredDefault =
-        operands.size() > 1 && !List.of(NULL, FALSE, EMPTY_LIST).contains(operands.getLast());
+    if (operands.size() == 1) {
+      return String.join(".", parts) + "!";
+    }
+    boolean hasDeclaredDefault = !List.of(NULL, FALSE, EMPTY_LIST).contains(operands.getLast());
     return String.join(".", parts) + (hasDeclaredDefault ? "?" + operands.getLast() : "");
   }
 

@@ -12,7 +12,7 @@ public enum KeyOperator {
    * of an absent field; without it, a member that lacks the field cannot be indexed.
    */
   FIELD,
-  /** The second operand if the first is 1, and otherwise the third. */
+  /** The second operand if the first is 1, and otherwise the third. It ignores any argument. */
   IF,
   /**
    * Joins the lists that the second operand gives for each element of the first. The argument

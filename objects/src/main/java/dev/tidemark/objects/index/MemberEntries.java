@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,15 @@ public final class MemberEntries {
     } catch (ClassCastException | DateTimeException e) {
       throw new SchemaException(
           describeFailure(index, oid, "a field has another type than in " + definition), e);
+    } catch (StackOverflowError e) {
+      // A process with a larger stack may have stored entries, so no caller may assume none.
+      throw new IllegalStateException(
+          describeFailure(
+              index,
+              oid,
+              "the stack overflowed in %s. Drop the index, and declare one whose split repeats no group"
+                  .formatted(definition)),
+          e);
     }
   }
 
@@ -111,7 +121,8 @@ public final class MemberEntries {
   public static @Nullable Change findTextChange(
       IndexDefinition definition, long oid, KeyEvaluator before, KeyEvaluator after) {
     KeyExpression expression = definition.key().expression();
-    if (definition.kind() != Kind.MULTI_VALUED || expression.operator() != KeyOperator.WORDS) {
+    if (definition.kind() != Kind.MULTI_VALUED
+        || expression.skipGuard().operator() != KeyOperator.WORDS) {
       return null;
     }
     MemberEntries previous = new MemberEntries(definition.kind(), EXPECTED_CHANGE_COUNT);
@@ -132,7 +143,8 @@ public final class MemberEntries {
         | IndexOutOfBoundsException
         | AbsentFieldException
         | ClassCastException
-        | DateTimeException _) {
+        | DateTimeException
+        | StackOverflowError _) {
       return null;
     }
     if (difference == null) {
@@ -181,6 +193,14 @@ public final class MemberEntries {
     return end >= 0
         && Arrays.equals(entryKey, end, entryKey.length, suffix, 0, suffix.length)
         && slots[findSlot(computeCrc(new CRC32C(), entryKey, 0, end), entryKey, 0, end)] != 0;
+  }
+
+  /** Returns whether both have the same entries, with the same included value. */
+  public boolean hasEqualEntries(MemberEntries other) {
+    return getCount() == other.getCount()
+        && Arrays.equals(suffix, other.suffix)
+        && Arrays.equals(includedValue, other.includedValue)
+        && IntStream.range(0, getCount()).allMatch(keyIndex -> other.containsKey(this, keyIndex));
   }
 
   /** Visits the entry keys that {@code other} lacks. */

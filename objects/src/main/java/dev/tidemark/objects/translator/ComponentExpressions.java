@@ -6,9 +6,10 @@ import dev.tidemark.objects.StoredField;
 import dev.tidemark.objects.expression.KeyExpression;
 import dev.tidemark.objects.expression.KeyOperator;
 import dev.tidemark.objects.schema.FieldNames;
+import dev.tidemark.objects.schema.ReachableTypes;
+import dev.tidemark.objects.value.Codecs;
 import dev.tidemark.objects.value.Conversion;
 import dev.tidemark.objects.value.KeyCodec;
-import dev.tidemark.objects.value.ResolvedType;
 import dev.tidemark.objects.value.ScalarCodec;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -23,9 +24,9 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +49,13 @@ public final class ComponentExpressions {
           "java/util/Objects.requireNonNull");
 
   private static final Set<Opcode> PLAIN_ACCESSOR_OPCODES =
-      Set.of(Opcode.ALOAD_0, Opcode.CHECKCAST, Opcode.ARETURN);
+      Set.of(
+          Opcode.ALOAD_0,
+          Opcode.CHECKCAST,
+          Opcode.ARETURN,
+          Opcode.IRETURN,
+          Opcode.LRETURN,
+          Opcode.DRETURN);
 
   private static final MethodTypeDesc EQUALS_SIGNATURE =
       MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object);
@@ -63,8 +70,13 @@ public final class ComponentExpressions {
         : Optional.empty();
   }
 
-  /** Returns the stored value of {@code component} in the record {@code source}. */
-  static KeyExpression readComponent(KeyExpression source, RecordComponent component) {
+  /**
+   * Returns the stored value of {@code component} in the record {@code source}.
+   *
+   * @param resolvedType the component's type, with the type arguments of {@code source}
+   */
+  static KeyExpression readComponent(
+      KeyExpression source, RecordComponent component, Type resolvedType) {
     if (component.getDeclaringRecord() == Ref.class) {
       return source; // A reference is evaluated as its OID.
     }
@@ -81,7 +93,7 @@ public final class ComponentExpressions {
     allNames.addAll(names.aliases());
     List<KeyExpression> operands = new ArrayList<>(List.of(source));
     if (isKeptByConstructor(component) && (!isCollection(type) || isKeptByAccessor(component))) {
-      findDefault(component).ifPresent(operands::add);
+      findDefault(component, resolvedType).ifPresent(operands::add);
     }
     return new KeyExpression(KeyOperator.FIELD, operands, allNames);
   }
@@ -99,32 +111,22 @@ public final class ComponentExpressions {
    * Returns whether {@code type} is or contains a type whose equal values may be stored
    * differently.
    */
-  static boolean hasOverriddenEquals(Type type, Set<Type> visitedTypes) {
-    if (!visitedTypes.add(type)) {
-      return false;
-    }
-    if (type == URI.class) {
-      return true; // It ignores the case of a host.
-    }
-    List<Type> parts = new ArrayList<>(ResolvedType.listArguments(type));
-    if (type instanceof ParameterizedType generic) {
-      parts.add(generic.getRawType());
-    } else if (type instanceof Class<?> rawType && rawType.isSealed()) {
-      parts.addAll(List.of(rawType.getPermittedSubclasses()));
-    } else if (type instanceof Class<?> rawType && rawType.isRecord() && rawType != Ref.class) {
-      // The compiler's equals is one call of ObjectMethods.
-      if (ClassFiles.findCode(rawType, "equals", EQUALS_SIGNATURE).orElse(List.of()).stream()
-          .noneMatch(
-              element ->
-                  element instanceof InvokeDynamicInstruction call
-                      && call.bootstrapMethod().owner().displayName().equals("ObjectMethods"))) {
-        return true;
-      }
-      for (RecordComponent component : rawType.getRecordComponents()) {
-        parts.add(component.getGenericType());
-      }
-    }
-    return parts.stream().anyMatch(part -> hasOverriddenEquals(part, visitedTypes));
+  static boolean hasOverriddenEquals(Type type) {
+    // URI.equals ignores the case of a host.
+    return ReachableTypes.streamClasses(type)
+        .anyMatch(
+            part ->
+                part == URI.class
+                    || (part.isRecord() && part != Ref.class && !hasGeneratedEquals(part)));
+  }
+
+  /** The compiler's {@code equals} is one call of {@code ObjectMethods}. */
+  private static boolean hasGeneratedEquals(Class<?> recordType) {
+    return ClassFiles.findCode(recordType, "equals", EQUALS_SIGNATURE).orElse(List.of()).stream()
+        .anyMatch(
+            element ->
+                element instanceof InvokeDynamicInstruction call
+                    && call.bootstrapMethod().owner().displayName().equals("ObjectMethods"));
   }
 
   /** Returns the record that the canonical constructor of {@code type} makes of {@code values}. */
@@ -134,6 +136,10 @@ public final class ComponentExpressions {
       if (!isKeptByConstructor(component)) {
         throw new UntranslatableException(
             "calls a constructor that may change " + describeComponent(component));
+      }
+      if (isCollection(component.getType()) && !isKeptByAccessor(component)) {
+        throw new UntranslatableException(
+            "creates a record whose accessor may change " + describeComponent(component));
       }
       names.add(FieldNames.fromComponent(component).name());
     }
@@ -147,17 +153,28 @@ public final class ComponentExpressions {
     }
     if (key.operator() == KeyOperator.IF) {
       List<KeyExpression> operands = key.operands();
-      return KeyExpression.createIf(
-          operands.getFirst(),
-          flattenKey(operands.get(1), codec),
-          flattenKey(operands.getLast(), codec));
+      return new KeyExpression(
+          KeyOperator.IF,
+          List.of(
+              operands.getFirst(),
+              flattenKey(operands.get(1), codec),
+              flattenKey(operands.getLast(), codec)),
+          key.arguments());
     }
     RecordComponent[] components = codec.type().getRecordComponents();
     KeyExpression[] values = new KeyExpression[components.length];
     Arrays.setAll(
         values,
-        index -> flattenKey(readComponent(key, components[index]), codec.components().get(index)));
+        index ->
+            flattenKey(readKeyComponent(key, components[index]), codec.components().get(index)));
     return key.selectByNull(KeyExpression.NULL, KeyExpression.createNode(KeyOperator.LIST, values));
+  }
+
+  /** A query encodes the results of a key's accessors, so the index must hold those too. */
+  private static KeyExpression readKeyComponent(KeyExpression key, RecordComponent component) {
+    return isKeptByAccessor(component)
+        ? readComponent(key, component, component.getType())
+        : KeyTranslator.translateAccessor(key, component);
   }
 
   /** Applies {@link #flattenKey} to each element of the list {@code keys}. */
@@ -179,17 +196,19 @@ public final class ComponentExpressions {
   }
 
   /** Returns what a read passes to the constructor if the field is absent. */
-  private static Optional<KeyExpression> findDefault(RecordComponent component) {
-    Class<?> type = component.getType();
+  private static Optional<KeyExpression> findDefault(RecordComponent component, Type resolvedType) {
     StoredField annotation = component.getAnnotation(StoredField.class);
+    String defaultText = annotation == null ? "" : annotation.defaultValue();
+    if (resolvedType instanceof TypeVariable<?>) {
+      return defaultText.isEmpty() ? Optional.of(KeyExpression.NULL) : Optional.empty();
+    }
+    Class<?> type = Codecs.getRawType(resolvedType);
     ScalarCodec scalar = ScalarCodec.find(type);
     if (scalar == null) {
       return Optional.of(isCollection(type) ? KeyExpression.EMPTY_LIST : KeyExpression.NULL);
     }
     Object value =
-        annotation == null || annotation.defaultValue().isEmpty()
-            ? scalar.emptyValue()
-            : scalar.textParser().apply(annotation.defaultValue());
+        defaultText.isEmpty() ? scalar.emptyValue() : scalar.textParser().apply(defaultText);
     return value instanceof Bytes
         ? Optional.empty()
         : Optional.of(value == null ? KeyExpression.NULL : KeyExpression.createConstant(value));

@@ -16,6 +16,7 @@ import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,10 @@ public final class KeyTranslator {
   /** A lambda or method reference, with the symbolic values that it has captured. */
   record Closure(MethodName method, List<Object> capturedValues) {}
 
+  final NullDereferences dereferences = new NullDereferences();
+
   private final Class<?> memberType;
+  private final boolean isMultiValued;
   private final ClassLoader loader;
   private int instructionCount;
   private int callDepth;
@@ -57,21 +61,40 @@ public final class KeyTranslator {
   private boolean removesDuplicates;
   private boolean readsSizeOrIndex;
 
-  private KeyTranslator(Class<?> memberType, ClassLoader loader) {
+  private KeyTranslator(Class<?> memberType, boolean isMultiValued, ClassLoader loader) {
     this.memberType = memberType;
+    this.isMultiValued = isMultiValued;
     this.loader = loader;
   }
 
   /** Returns the expression of {@code function}, or throws an {@link UntranslatableException}. */
-  public static KeyExpression translateFunction(Class<?> memberType, KeyFunction<?, ?> function) {
-    KeyTranslator translator = new KeyTranslator(memberType, function.getClass().getClassLoader());
-    TypedExpression result =
+  public static KeyExpression translateFunction(
+      Class<?> memberType, boolean isMultiValued, KeyFunction<?, ?> function) {
+    KeyTranslator translator =
+        new KeyTranslator(memberType, isMultiValued, function.getClass().getClassLoader());
+    return translator.finishTranslation(
         translator.applyClosure(
-            readClosure(function), new TypedExpression(KeyExpression.MEMBER, memberType));
-    if (translator.removesDuplicates && translator.readsSizeOrIndex) {
+            readClosure(function), new TypedExpression(KeyExpression.MEMBER, memberType)));
+  }
+
+  /** Returns what the accessor of {@code component} returns for the record {@code source}. */
+  static KeyExpression translateAccessor(KeyExpression source, RecordComponent component) {
+    Class<?> type = component.getDeclaringRecord();
+    KeyTranslator translator = new KeyTranslator(type, false, type.getClassLoader());
+    TypedExpression receiver = new TypedExpression(source, type);
+    // The caller has tested source for null.
+    NullDereferences.Outcome outcome =
+        translator.dereferences.runConditionalCode(
+            source, () -> TypedExpression.fromValue(translator.callAccessor(receiver, component)));
+    translator.dereferences.recordFailure(outcome.failure());
+    return translator.finishTranslation(outcome.value());
+  }
+
+  private KeyExpression finishTranslation(TypedExpression result) {
+    if (removesDuplicates && readsSizeOrIndex) {
       throw new UntranslatableException("removes duplicates, and also calls size, get or getFirst");
     }
-    return result.expression();
+    return dereferences.guardResult(result.expression());
   }
 
   /** Returns the expression of a symbolic value that is data. */
@@ -79,7 +102,7 @@ public final class KeyTranslator {
     return switch (value) {
       case TypedExpression typed -> toExpression(typed.expression());
       case KeyExpression expression -> {
-        if (expression.streamNodes().skip(MAX_NODE_COUNT).findAny().isPresent()) {
+        if (expression.streamValueNodes().skip(MAX_NODE_COUNT).findAny().isPresent()) {
           throw new UntranslatableException("has over %s operations".formatted(MAX_NODE_COUNT));
         }
         yield expression;
@@ -105,20 +128,38 @@ public final class KeyTranslator {
     return TypedExpression.fromValue(callMethod(closure.method(), arguments));
   }
 
-  /** Returns the joined lists that {@code body} gives for the elements of {@code list}. */
+  /**
+   * Returns the joined lists that {@code body} gives for the elements of {@code list}. An element
+   * for which it fails is omitted from a list of keys, and makes a single key null.
+   */
   TypedExpression mapElements(TypedExpression list, UnaryOperator<TypedExpression> body) {
     int number = ++variableCount;
-    TypedExpression results =
-        body.apply(
-            new TypedExpression(KeyExpression.createVariable(number), list.getTypeArgument(0)));
+    TypedExpression element =
+        new TypedExpression(KeyExpression.createVariable(number), list.getTypeArgument(0));
+    NullDereferences.Outcome outcome =
+        dereferences.runConditionalCode(KeyExpression.MEMBER, () -> body.apply(element));
     variableCount--;
-    return TypedExpression.createList(
-        KeyExpression.createNode(
-            KeyOperator.FLAT_MAP,
-            Integer.toString(number),
-            list.expression(),
-            results.expression()),
-        results.getTypeArgument(0));
+    UnaryOperator<KeyExpression> joinLists =
+        results ->
+            KeyExpression.createNode(
+                KeyOperator.FLAT_MAP, Integer.toString(number), list.expression(), results);
+    KeyExpression results = outcome.value().expression();
+    if (isMultiValued) {
+      results = KeyExpression.createGuard(outcome.failure(), results);
+    } else if (!outcome.failure().equals(KeyExpression.FALSE)) {
+      KeyExpression failures =
+          joinLists.apply(
+              KeyExpression.createIf(
+                  outcome.failure(),
+                  KeyExpression.createNode(KeyOperator.LIST, KeyExpression.TRUE),
+                  KeyExpression.EMPTY_LIST));
+      dereferences.recordFailure(
+          KeyExpression.createNode(
+              KeyOperator.LESS,
+              KeyExpression.createInteger(0),
+              KeyExpression.createNode(KeyOperator.SIZE, failures)));
+    }
+    return TypedExpression.createList(joinLists.apply(results), outcome.value().getTypeArgument(0));
   }
 
   /**
@@ -136,9 +177,9 @@ public final class KeyTranslator {
   /** Returns {@code component} of the symbolic record {@code source}. */
   static TypedExpression readComponent(Object source, RecordComponent component) {
     TypedExpression typed = TypedExpression.fromValue(source);
+    Type type = ResolvedType.resolveComponent(component, ResolvedType.listArguments(typed.type()));
     return new TypedExpression(
-        ComponentExpressions.readComponent(typed.expression(), component),
-        ResolvedType.resolveComponent(component, ResolvedType.listArguments(typed.type())));
+        ComponentExpressions.readComponent(typed.expression(), component, type), type);
   }
 
   /** Returns the result of a call. The receiver, if any, is the first of {@code arguments}. */
@@ -156,6 +197,10 @@ public final class KeyTranslator {
           ComponentExpressions.constructRecord(
               owner, arguments.stream().map(KeyTranslator::toExpression).toList()),
           owner);
+    }
+    // An empty Optional is null too, but its methods accept that.
+    if (!method.isStatic() && owner != Optional.class) {
+      dereferences.recordDereference(arguments.getFirst());
     }
     if (isLibraryClass(owner)
         || (owner.isEnum() && !method.isStatic() && method.name().matches("name|equals"))) {
@@ -205,16 +250,7 @@ public final class KeyTranslator {
     Optional<RecordComponent> component =
         ComponentExpressions.findComponent(recordType, method.name());
     if (component.isPresent() && method.signature().parameterCount() == 0) {
-      return ComponentExpressions.needsAccessorCode(component.get())
-          ? runMethod(
-              recordType,
-              new MethodName(
-                  method.owner(),
-                  method.name(),
-                  MethodTypeDesc.of(component.get().getType().describeConstable().orElseThrow()),
-                  false),
-              arguments)
-          : readComponent(arguments.getFirst(), component.get());
+      return callAccessor(arguments.getFirst(), component.get());
     }
     Class<?> implementingType =
         Stream.concat(
@@ -225,6 +261,20 @@ public final class KeyTranslator {
             .<Class<?>>map(Method::getDeclaringClass)
             .orElse(owner);
     return runMethod(implementingType, method, arguments);
+  }
+
+  private Object callAccessor(Object receiver, RecordComponent component) {
+    if (!ComponentExpressions.needsAccessorCode(component)) {
+      return readComponent(receiver, component);
+    }
+    Class<?> type = component.getDeclaringRecord();
+    MethodName accessor =
+        new MethodName(
+            type.describeConstable().orElseThrow(),
+            component.getName(),
+            MethodTypeDesc.of(component.getType().describeConstable().orElseThrow()),
+            false);
+    return runMethod(type, accessor, List.of(receiver));
   }
 
   private Object runMethod(Class<?> type, MethodName method, List<Object> arguments) {

@@ -12,13 +12,14 @@ import dev.tidemark.objects.Words;
 import dev.tidemark.objects.expression.KeyExpression;
 import dev.tidemark.objects.expression.KeyOperator;
 import dev.tidemark.objects.text.CaseMapping;
+import dev.tidemark.objects.text.SplitPatterns;
 import dev.tidemark.objects.translator.KeyTranslator.MethodName;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Type;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,16 @@ final class LibraryCalls {
 
   /** The parts of a regular expression whose meaning follows the JDK's version of Unicode. */
   private static final Pattern UNICODE_DEPENDENT_SYNTAX = Pattern.compile("\\\\[pPbBXN]|\\(\\?");
+
+  /** They throw if their first argument is null, or their receiver is an empty {@code Optional}. */
+  private static final Set<String> NULL_REJECTING_METHODS =
+      Set.of(
+          "Objects.requireNonNull",
+          "Optional.of",
+          "Optional.get",
+          "Optional.orElseThrow",
+          "Words.splitText",
+          "Words.createKey");
 
   private final KeyTranslator translator;
   private final MethodName method;
@@ -51,9 +62,11 @@ final class LibraryCalls {
   /** Returns the symbolic result of {@code method}, which belongs to {@code owner}. */
   static Object translateCall(
       KeyTranslator translator, Class<?> owner, MethodName method, List<Object> arguments) {
-    Object result =
-        new LibraryCalls(translator, method, arguments)
-            .findResult(owner.isEnum() ? "Enum" : owner.getSimpleName());
+    String className = owner.isEnum() ? "Enum" : owner.getSimpleName();
+    if (NULL_REJECTING_METHODS.contains(className + "." + method.name())) {
+      translator.dereferences.recordDereference(arguments.getFirst());
+    }
+    Object result = new LibraryCalls(translator, method, arguments).findResult(className);
     if (result == null) {
       throw new UntranslatableException("calls " + method);
     }
@@ -126,9 +139,7 @@ final class LibraryCalls {
       case "split/2" ->
           arguments.getLast() instanceof String regex
                   && !UNICODE_DEPENDENT_SYNTAX.matcher(regex).find()
-              ? TypedExpression.createList(
-                  createNode(KeyOperator.SPLIT, Pattern.compile(regex).pattern(), getOperand(0)),
-                  String.class)
+              ? createSplit(Pattern.compile(regex).pattern())
               : null;
       default -> null;
     };
@@ -142,10 +153,10 @@ final class LibraryCalls {
       case "orElse/2" -> createFallback(getOperand(0), getContent().type());
       case "isPresent/1" -> getOperand(0).selectByNull(FALSE, TRUE);
       case "isEmpty/1" -> getOperand(0).selectByNull(TRUE, FALSE);
-      case "map/2" -> selectIfPresent(NULL, wrapInOptional(applyFunction(getContent())));
-      case "flatMap/2" -> selectIfPresent(NULL, applyFunction(getContent()));
-      case "filter/2" -> selectIfPresent(NULL, filterValue(getContent(), getTyped(0), NULL));
-      case "stream/1" -> selectIfPresent(EMPTY_LIST, createList(List.of(getContent())));
+      case "map/2" -> selectIfPresent(NULL, () -> wrapInOptional(applyFunction(getContent())));
+      case "flatMap/2" -> selectIfPresent(NULL, () -> applyFunction(getContent()));
+      case "filter/2" -> selectIfPresent(NULL, () -> filterValue(getContent(), getTyped(0), NULL));
+      case "stream/1" -> selectIfPresent(EMPTY_LIST, () -> createList(List.of(getContent())));
       default -> null;
     };
   }
@@ -182,6 +193,16 @@ final class LibraryCalls {
     };
   }
 
+  private TypedExpression createSplit(String regex) {
+    if (SplitPatterns.needsRecursion(regex)) {
+      throw new UntranslatableException(
+          "splits at %s, which repeats a group before its end, so that a long text overflows the stack. A character class or a possessive quantifier does not"
+              .formatted(regex));
+    }
+    return TypedExpression.createList(
+        createNode(KeyOperator.SPLIT, regex, getOperand(0)), String.class);
+  }
+
   private KeyExpression createCaseConversion(KeyOperator operator) {
     Object argument = arguments.size() == 1 ? Locale.getDefault() : arguments.getLast();
     if (!(argument instanceof Locale locale)
@@ -214,9 +235,16 @@ final class LibraryCalls {
   }
 
   /** Returns {@code ifPresent}, or {@code ifEmpty} if the receiver is an empty {@code Optional}. */
-  private TypedExpression selectIfPresent(KeyExpression ifEmpty, TypedExpression ifPresent) {
+  private TypedExpression selectIfPresent(
+      KeyExpression ifEmpty, Supplier<TypedExpression> ifPresent) {
+    KeyExpression content = getOperand(0);
+    NullDereferences.Outcome outcome =
+        translator.dereferences.runConditionalCode(content, ifPresent);
+    if (!outcome.failure().equals(FALSE)) {
+      translator.dereferences.recordFailure(content.selectByNull(FALSE, outcome.failure()));
+    }
     return new TypedExpression(
-        getOperand(0).selectByNull(ifEmpty, ifPresent.expression()), ifPresent.type());
+        content.selectByNull(ifEmpty, outcome.value().expression()), outcome.value().type());
   }
 
   /**
@@ -230,7 +258,7 @@ final class LibraryCalls {
 
   private TypedExpression removeDuplicates() {
     Type elementType = getTyped(0).getTypeArgument(0);
-    if (ComponentExpressions.hasOverriddenEquals(elementType, new HashSet<>())) {
+    if (ComponentExpressions.hasOverriddenEquals(elementType)) {
       throw new UntranslatableException(
           "removes duplicates of %s, which is or contains a URI or a record that overrides equals"
               .formatted(elementType.getTypeName()));

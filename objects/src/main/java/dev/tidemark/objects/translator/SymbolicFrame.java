@@ -6,6 +6,7 @@ import dev.tidemark.objects.expression.KeyExpression;
 import dev.tidemark.objects.expression.KeyOperator;
 import dev.tidemark.objects.translator.KeyTranslator.Closure;
 import dev.tidemark.objects.translator.KeyTranslator.MethodName;
+import dev.tidemark.objects.translator.NullDereferences.Outcome;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
@@ -111,12 +112,24 @@ final class SymbolicFrame {
     boolean isBinary = opcode.name().startsWith("IF_");
     TypedExpression right = isBinary ? popTyped() : TypedExpression.fromValue(0);
     TypedExpression left = popTyped();
-    TypedExpression jumped =
-        TypedExpression.fromValue(new SymbolicFrame(this).runFrom(targetIndex));
-    TypedExpression continued = TypedExpression.fromValue(runFrom(index + 1));
+    NullDereferences dereferences = translator.dereferences;
+    Outcome jumped =
+        dereferences.runConditionalCode(
+            opcode == Opcode.IFNONNULL ? left.expression() : KeyExpression.MEMBER,
+            () -> TypedExpression.fromValue(new SymbolicFrame(this).runFrom(targetIndex)));
+    Outcome continued =
+        dereferences.runConditionalCode(
+            opcode == Opcode.IFNULL ? left.expression() : KeyExpression.MEMBER,
+            () -> TypedExpression.fromValue(runFrom(index + 1)));
+    if (!jumped.failure().equals(KeyExpression.FALSE)
+        || !continued.failure().equals(KeyExpression.FALSE)) {
+      dereferences.recordFailure(
+          selectBranch(opcode, left, right, jumped.failure(), continued.failure()));
+    }
     return new TypedExpression(
-        selectBranch(opcode, left, right, jumped.expression(), continued.expression()),
-        TypedExpression.mergeTypes(jumped.type(), continued.type()));
+        selectBranch(
+            opcode, left, right, jumped.value().expression(), continued.value().expression()),
+        TypedExpression.mergeTypes(jumped.value().type(), continued.value().type()));
   }
 
   private static KeyExpression selectBranch(
@@ -276,6 +289,7 @@ final class SymbolicFrame {
     String name = instruction.name().stringValue();
     String description = "uses the field %s.%s".formatted(owner.getSimpleName(), name);
     if (instruction.opcode() == Opcode.GETFIELD) {
+      translator.dereferences.recordDereference(stack.getLast());
       return ComponentExpressions.findComponent(owner, name)
           .map(component -> KeyTranslator.readComponent(popValue(), component))
           .orElseThrow(() -> new UntranslatableException(description));

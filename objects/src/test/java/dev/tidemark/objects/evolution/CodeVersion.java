@@ -53,15 +53,7 @@ record CodeVersion(
                   argument,
                   String.join("\n  ", declarations.values())));
     }
-    Path file = outputDirectory.resolve("Versions.java");
-    Files.writeString(file, IMPORTS + String.join("", sources));
-    ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    int exitCode =
-        ToolProvider.getSystemJavaCompiler().run(null, null, errors, "-proc:none", file.toString());
-    assertThat(exitCode).as(errors.toString(StandardCharsets.UTF_8)).isZero();
-    ClassLoader loader =
-        new URLClassLoader(
-            new URL[] {outputDirectory.toUri().toURL()}, CodeVersion.class.getClassLoader());
+    ClassLoader loader = compileSources(sources, outputDirectory);
     List<CodeVersion> versions = new ArrayList<>();
     for (String source : sources) {
       Class<?> root = loader.loadClass("Version" + versions.size() + "$Root");
@@ -70,6 +62,18 @@ record CodeVersion(
           new CodeVersion(ObjectDatabase.open(client, root, holder), root, holder, source));
     }
     return versions;
+  }
+
+  /** Compiles {@code sources} as one file, and returns the loader of its classes. */
+  static ClassLoader compileSources(List<String> sources, Path outputDirectory) throws IOException {
+    Path file = outputDirectory.resolve("Versions.java");
+    Files.writeString(file, IMPORTS + String.join("", sources));
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler().run(null, null, errors, "-proc:none", file.toString());
+    assertThat(exitCode).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+    return new URLClassLoader(
+        new URL[] {outputDirectory.toUri().toURL()}, CodeVersion.class.getClassLoader());
   }
 
   /** Returns T, boxed. */
