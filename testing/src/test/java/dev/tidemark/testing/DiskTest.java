@@ -3,6 +3,7 @@ package dev.tidemark.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.Disk.OpenFlag;
@@ -30,6 +31,17 @@ class DiskTest {
 
   static Stream<Disk> listDisks() {
     return Stream.of(Disk.SYSTEM, new MemoryDisk(1));
+  }
+
+  /** Bug 994. A directory stands for any file that opens only without {@code O_DIRECT}. */
+  @Test
+  void failedDirectOpenDoesNotFallBackWhereDirectIoWorks() throws IOException {
+    Disk.SYSTEM.checkDirectIo(Files.createFile(directory.resolve("file")));
+    Path subdirectory = Files.createDirectory(directory.resolve("subdirectory"));
+    assumeFalse(Files.getFileStore(directory).type().equals("tmpfs"), "a tmpfs has no device");
+
+    assertThatThrownBy(() -> Disk.SYSTEM.openFile(subdirectory, Disk.OpenFlag.DIRECT).close())
+        .isInstanceOf(IOException.class);
   }
 
   @Test

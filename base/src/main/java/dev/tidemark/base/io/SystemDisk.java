@@ -31,6 +31,9 @@ final class SystemDisk implements Disk {
   /** The JDK aligns direct I/O to the file system's block size, which is slow to look up. */
   private final Map<Object, Long> blockSizesByDevice = new ConcurrentHashMap<>();
 
+  /** The devices on which a direct open has succeeded. */
+  private final Set<Object> directDevices = ConcurrentHashMap.newKeySet();
+
   @Override
   public DiskFile openFile(Path path, OpenFlag... flags) throws IOException {
     Set<OpenOption> options = new HashSet<>(Set.of(StandardOpenOption.READ));
@@ -68,17 +71,24 @@ final class SystemDisk implements Disk {
     }
   }
 
-  /** Returns null if the file system does not support direct I/O in blocks of 4 KiB. */
-  private @Nullable FileChannel tryOpenDirect(Path path, Set<OpenOption> options) {
+  /**
+   * Returns null if the file system does not support direct I/O in blocks of 4 KiB. Where it does,
+   * a failure is thrown, so that a transient one never makes a reader trust the page cache.
+   */
+  private @Nullable FileChannel tryOpenDirect(Path path, Set<OpenOption> options)
+      throws IOException {
     try {
       return openDirect(path, options);
-    } catch (IOException | UnsupportedOperationException _) {
+    } catch (IOException | UnsupportedOperationException failure) {
+      if (directDevices.contains(Files.getAttribute(getParent(path), "unix:dev"))) {
+        throw failure;
+      }
       return null;
     }
   }
 
   private FileChannel openDirect(Path path, Set<OpenOption> options) throws IOException {
-    Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
+    Path directory = getParent(path);
     Object device = Files.getAttribute(directory, "unix:dev");
     Long blockSize = blockSizesByDevice.get(device);
     if (blockSize == null) {
@@ -90,7 +100,13 @@ final class SystemDisk implements Disk {
     }
     Set<OpenOption> directOptions = new HashSet<>(options);
     directOptions.add(getDirectOption());
-    return FileChannel.open(path, directOptions);
+    FileChannel channel = FileChannel.open(path, directOptions);
+    directDevices.add(device);
+    return channel;
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }
 
   /** The JDK exports this option, but naming it draws a warning that cannot be suppressed. */

@@ -17,6 +17,7 @@ import dev.tidemark.server.state.FormatGate;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.segment.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -87,6 +88,7 @@ public final class DataDirectory implements AutoCloseable {
     try {
       directory.identity.checkNotRetired(directory.path);
       Disk.SYSTEM.checkDirectIo(directory.path.resolve(DirectoryIdentity.FILE_NAME));
+      directory.evictResumedFiles();
       directory.upgradeIdentity(config);
       directory.checkHasInitialState();
       directory.getFormatGate().enterLevel(FormatLevels.MIN);
@@ -160,6 +162,23 @@ public final class DataDirectory implements AutoCloseable {
       }
     } catch (IOException | DamagedRecordException _) {
       return false;
+    }
+  }
+
+  /**
+   * Covers the files that a start continues from their contents. A failed sync leaves clean pages
+   * that the device lacks, and {@code O_DIRECT} reads them from an encrypted, compressed or
+   * data-journaled file.
+   */
+  private void evictResumedFiles() throws IOException {
+    for (Path root :
+        List.of(
+            getLogDirectory(),
+            getState().getChangesDirectory(),
+            getCopyDirectories().getIncoming().getChangesDirectory())) {
+      if (Files.isDirectory(root)) {
+        PageCache.evictFiles(root);
+      }
     }
   }
 

@@ -1,0 +1,14 @@
+# Bug 893: with a lower `storage.min_free_space`, deleted space was never reclaimed
+
+- **Found by:** a model's independent test of release 0.4.
+- **Symptom:** With a limit of 64 MiB, 185 MiB were deleted on a nearly full disk and history was trimmed. Only 31 MiB became usable.
+- **Cause:** Every compaction needed twice the sum of its current bytes and 32 MiB, whatever the setting kept free. That margin is right for a segment
+  that then waits for the horizon, but not for one that can be deleted at once.
+- **Fix:** Without that margin, the compactor chooses among the segments whose superseded records have all expired and whose current bytes fit, with
+  8 MiB for a checkpoint. It writes that checkpoint itself, and spare files above a quarter of the free space are deleted at once. Chains are merged
+  likewise once no history is left. Raising the horizon and deleting a segment take no lock that a waiting write holds. The commit limit is at least
+  two segments ([design](../full-disk-recovery.md)).
+- **Consequence:** A segment can now be deleted during an export's checkpoint, so the exported manifest lists only the segments that were linked.
+- **Rejected:** Refusing a lower setting. Segments grow with the store, so a setting that was valid at the start would become too low.
+- **Cost:** One checkpoint of the store for each compaction, while less than about four segments are free.
+- **Test:** `FullStoreTest.reclaimsScatteredDeletionsWithTheSpaceOfOneCompaction`; on 0.4 it frees nothing at 25, 50 and 75% deleted.
