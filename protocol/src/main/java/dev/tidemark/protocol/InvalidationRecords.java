@@ -34,7 +34,12 @@ public final class InvalidationRecords {
   /** Encodes a commit of one or more {@code oids}, given in ascending order. */
   public static byte[] encodeCommit(long tid, long[] oids) {
     Invariant.check(oids.length > 0, "a commit changes at least one object");
-    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + Varints.MAX_BYTES * (oids.length + 1));
+    // The deltas sum up to the OIDs' span, so a dense commit needs about a byte for each.
+    long deltaBytes =
+        Math.min(
+            (long) Varints.MAX_BYTES * oids.length,
+            oids.length + (oids[oids.length - 1] - oids[0]) / 128);
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + 2 * Varints.MAX_BYTES + (int) deltaBytes);
     Varints.put(buffer.putLong(tid), oids.length);
     long previousOid = 0;
     for (long oid : oids) {

@@ -36,7 +36,6 @@ import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
-import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.HashMap;
@@ -66,9 +65,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ServerCore {
-  /** Covers the flush and the merges that one tick of a run map installs. */
-  private static final long MIN_MERGED_HEAP_BYTES = 20 << 20;
-
   private final ServerEnvironment environment;
   private final FormatGate formatGate;
   private final GuardedScheduler scheduler;
@@ -114,11 +110,10 @@ public final class ServerCore {
     MapEvaluator evaluator =
         new MapEvaluator(
             environment.store(),
-            new EnvelopeBuffer.Overflow(
+            MapEvaluator.createOverflow(
                 environment.spoolDirectory().disk(),
                 environment.spoolDirectory().path(),
-                Math.max(
-                    MIN_MERGED_HEAP_BYTES, HeapShare.RUN_CACHE.getBytes(settings.heapBytes()))));
+                settings.heapBytes()));
     stateMachine =
         new StateMachine(
             checkpoint,

@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The validation of operations on a map (M0 to M2). */
@@ -310,6 +311,43 @@ class MapVoteTest {
     server = new ScriptedServer(ServerSettings.DEFAULTS.heapBytes(), keyMemoryBytes / 8);
     client = server.connect();
     allocateOids();
+  }
+
+  /**
+   * The smaller vote exceeds the heap only by its leaves' bytes, which apply can keep in a file.
+   */
+  @ParameterizedTest
+  @CsvSource({"9000, true", "18000, false"})
+  void finishCountsTheNodesOfAMapThatHasGrownSinceTheVote(int keyCount, boolean saved) {
+    server = new ScriptedServer(8 << 20, 1 << 16);
+    client = server.connect();
+    allocateOids();
+    client.commit(createWrite(changes -> changes.reset(MapWrite.Action.CREATE), Write.CREATE));
+    int keysPerLeaf = 20;
+    Write heldWrite =
+        createWrite(
+            changes ->
+                IntStream.range(0, keyCount)
+                    .forEach(index -> changes.put(createPut(keysPerLeaf * index).entry())),
+            Write.BLIND);
+    Vote heldVote = client.createVote(false, 0, new long[0], heldWrite);
+    assertThat(client.call(heldVote)).isInstanceOf(Voted.class);
+    for (int start = 0; start < keyCount; start += 500) {
+      IntStream indexes = IntStream.range(start, start + 500);
+      commit(
+          changes ->
+              indexes.forEach(
+                  index -> putKeys(changes, keysPerLeaf * index + 1, keysPerLeaf * (index + 1))));
+    }
+
+    Message reply = client.call(new Message.Finish(heldVote.commitId(), 0));
+
+    if (saved) {
+      assertThat(reply).isInstanceOf(Saved.class);
+    } else {
+      assertThat(reply).isInstanceOf(Refused.class).asString().contains("-Xmx");
+    }
+    server.checkCommitMemory();
   }
 
   private void createMap() {

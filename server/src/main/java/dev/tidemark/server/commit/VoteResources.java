@@ -52,7 +52,7 @@ final class VoteResources {
   }
 
   boolean hasRoomForBound(CommitCost bound) {
-    return findDiskRefusal(DISK_BOUND_MARGIN * bound.diskBytes()) == null;
+    return findDiskRefusal(DISK_BOUND_MARGIN * bound.diskBytes() + bound.mergeDiskBytes()) == null;
   }
 
   private @Nullable Refused findDiskRefusal(long diskBytes) {
@@ -74,7 +74,10 @@ final class VoteResources {
     @Nullable Refused admitCost(Footprint footprint, CommitCost cost, CommitCost requestCost) {
       diskBytes = cost.diskBytes();
       requestDiskBytes = requestCost.diskBytes();
-      Refused refusal = footprint.loggedWrites().isEmpty() ? null : findDiskRefusal(diskBytes);
+      Refused refusal =
+          footprint.loggedWrites().isEmpty()
+              ? null
+              : findDiskRefusal(diskBytes + cost.mergeDiskBytes());
       if (refusal != null) {
         return refusal;
       }

@@ -263,6 +263,9 @@ final class Votes {
     /** Set by the validation. */
     @Nullable CommitCost cost;
 
+    /** The part of {@link #cost} without nodes, if that depends on the maps; otherwise null. */
+    @Nullable CommitCost costWithoutNodes;
+
     long lastRenewalNanos = context.scheduler().getNanos();
 
     // The client's time in the request that finishes it, and when that request arrived.
@@ -294,7 +297,7 @@ final class Votes {
       switch (stage) {
         case QUEUED -> acquireLocks();
         case LOCKED -> validate();
-        case FINISHING -> propose();
+        case FINISHING -> proposeGranted();
         default -> throw new IllegalStateException("A vote was admitted in stage " + stage);
       }
     }
@@ -409,7 +412,8 @@ final class Votes {
       Footprint footprint = admission.getFootprint();
       CommitCost requestCost =
           CommitCost.createFromVote(footprint, admission.getRequestHeapBytes());
-      CommitCost bound = requestCost.addNodeBound(footprint.maps());
+      CommitCost bound =
+          requestCost.addNodeBound(footprint.maps(), context.state().get().getFormatLevel());
       boolean countsNodes =
           !footprint.maps().isEmpty()
               && (bound == null
@@ -447,6 +451,7 @@ final class Votes {
         return;
       }
       cost = verdict.cost();
+      costWithoutNodes = nodesCounted ? requestCost : null;
       Refused refusal = charge.admitCost(admission.getFootprint(), cost, requestCost);
       if (refusal != null) {
         end(refusal);
@@ -524,6 +529,33 @@ final class Votes {
       requestNanos = context.scheduler().getNanos();
       admission.markLockHolder();
       admission.resumeGranted(Objects.requireNonNull(cost).heapBytes());
+    }
+
+    /** Writers of other keys may have divided the vote's keys among many more leaves. */
+    private void proposeGranted() {
+      if (costWithoutNodes == null) {
+        propose();
+      } else {
+        conflictIndex.recountNodes(admission.getFootprint(), costWithoutNodes, this::onRecounted);
+      }
+    }
+
+    /** A finish fails only if apply cannot do with less, so the spillable bytes do not count. */
+    private void onRecounted(ConflictIndex.Verdict verdict) {
+      if (stage != Stage.FINISHING) {
+        return;
+      }
+      CommitCost minimum = verdict.cost().withoutSpillableBytes();
+      PrimaryReply refusal =
+          verdict.rejection() != null ? verdict.rejection() : context.limits().findRefusal(minimum);
+      if (refusal != null) {
+        end(refusal);
+      } else if (admission.tryResize(minimum.heapBytes())) {
+        cost = verdict.cost();
+        propose();
+      } else {
+        admission.requeue();
+      }
     }
 
     private void propose() {

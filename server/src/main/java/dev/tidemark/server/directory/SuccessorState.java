@@ -28,10 +28,12 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.run.EnvelopeBuffer.Overflow;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
 import dev.tidemark.storage.segment.SegmentObjectStore;
 import dev.tidemark.storage.segment.StoreVerifier;
+import dev.tidemark.tree.MalformedTreeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +82,14 @@ public final class SuccessorState {
       try (NodeMirroringStore mirroringStore =
           NodeMirrors.openMirror(
               store, target.getNodeMirrorDirectory(), checkpoint.getLastCommitTid())) {
-        state = replayLog(checkpoint, log, mirroringStore, dataLossAccepted);
+        state =
+            replayLog(
+                checkpoint,
+                log,
+                mirroringStore,
+                MapEvaluator.createOverflow(
+                    Disk.SYSTEM, target.path(), Runtime.getRuntime().maxMemory()),
+                dataLossAccepted);
         mirroringStore.repairNodes();
       }
       // A standalone successor builds its own mirror at its first start.
@@ -154,21 +163,27 @@ public final class SuccessorState {
   }
 
   private static ReplicatedState replayLog(
-      ReplicatedState checkpoint, OfflineLog log, ObjectStore store, boolean dataLossAccepted)
+      ReplicatedState checkpoint,
+      OfflineLog log,
+      ObjectStore store,
+      Overflow overflow,
+      boolean dataLossAccepted)
       throws IOException {
     try {
-      return applyEntries(checkpoint, log, store, new MapEvaluator(new NodeCachingStore(store)));
-    } catch (DamagedRecordException damage) {
+      return applyEntries(
+          checkpoint, log, store, new MapEvaluator(new NodeCachingStore(store), overflow));
+    } catch (DamagedRecordException | MalformedTreeException damage) {
       if (!dataLossAccepted) {
         throw damage;
       }
-      return salvageLog(checkpoint, log, store);
+      return salvageLog(checkpoint, log, store, overflow);
     }
   }
 
   /** The first pass stores nothing, and only finds the OIDs that clients were given. */
   private static ReplicatedState salvageLog(
-      ReplicatedState checkpoint, OfflineLog log, ObjectStore store) throws IOException {
+      ReplicatedState checkpoint, OfflineLog log, ObjectStore store, Overflow overflow)
+      throws IOException {
     ObjectStore storeAheadOfLog =
         new ForwardingObjectStore(store) {
           @Override
@@ -180,10 +195,12 @@ public final class SuccessorState {
           public void replayStoredCommit(ChangeSet changes) {}
         };
     ReplicatedState stateWithoutNodes =
-        applyEntries(checkpoint, log, storeAheadOfLog, new SalvagingEvaluator(storeAheadOfLog, 0));
+        applyEntries(
+            checkpoint, log, storeAheadOfLog, new SalvagingEvaluator(storeAheadOfLog, 0, overflow));
     long firstNodeOid =
         findEndOid(store, SalvagingEvaluator.computeFirstNodeOid(stateWithoutNodes));
-    return applyEntries(checkpoint, log, store, new SalvagingEvaluator(store, firstNodeOid));
+    return applyEntries(
+        checkpoint, log, store, new SalvagingEvaluator(store, firstNodeOid, overflow));
   }
 
   private static ReplicatedState applyEntries(

@@ -3,60 +3,70 @@ package dev.tidemark.server.state;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.server.state.PreparedCommit.DecodedMap;
+import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.TreeNode;
 import org.jspecify.annotations.Nullable;
 
-/** A node's new content, from its evaluation until the store has the commit. */
-final class ChangedNode implements PendingVersions.PendingVersion {
-  private final long oid;
-  private final long rootOid;
-  private final boolean uncached;
-  private final int level;
-  private final int maxNodeBytes;
-  private final byte[] lowKey;
-  private final byte @Nullable [] highKey;
-  private final byte[] data;
-  private final int @Nullable [] offsets;
-  private @Nullable WholeVersion encodedWrite;
+/**
+ * A node's new content, from its evaluation until the store has the commit. It is decoded if the
+ * cache will take it, and otherwise an envelope that may be in a file.
+ */
+sealed interface ChangedNode extends PendingVersions.PendingVersion {
+  TreeNode readNode();
 
-  /** A node that is not {@code cacheable} drops its offsets, which may be a third of its memory. */
-  ChangedNode(long oid, DecodedMap map, TreeNode node, boolean cacheable) {
-    this.oid = oid;
-    rootOid = map.rootOid();
-    uncached = map.uncached();
-    level = node.level();
-    maxNodeBytes = node.maxNodeBytes();
-    lowKey = node.lowKey();
-    highKey = node.highKey();
-    data = node.data();
-    offsets = cacheable ? node.offsets() : null;
+  /** A node within the commit's allowance for the cache. */
+  final class Decoded implements ChangedNode {
+    private final long oid;
+    private final long rootOid;
+    private final boolean uncached;
+    private final TreeNode node;
+    private @Nullable WholeVersion encodedWrite;
+
+    Decoded(long oid, DecodedMap map, TreeNode node) {
+      this.oid = oid;
+      rootOid = map.rootOid();
+      uncached = map.uncached();
+      this.node = node;
+    }
+
+    @Override
+    public TreeNode readNode() {
+      return node;
+    }
+
+    @Override
+    public long getOid() {
+      return oid;
+    }
+
+    /** Keeps the result of {@link #createWrite}, so that the apply thread need not compute it. */
+    void encodeAhead() {
+      encodedWrite = createWrite(oid);
+    }
+
+    @Override
+    public WholeVersion createWrite(long oid) {
+      return encodedWrite != null
+          ? encodedWrite
+          : new Put(oid, NodeEnvelopes.encodeNode(oid, node, rootOid, uncached));
+    }
   }
 
-  boolean isCacheable() {
-    return offsets != null;
-  }
+  record Buffered(long oid, BufferedEnvelope envelope) implements ChangedNode {
+    @Override
+    public TreeNode readNode() {
+      return NodeEnvelopes.decodeNode(oid, envelope.readBytes());
+    }
 
-  TreeNode createNode() {
-    return offsets == null
-        ? TreeNode.of(level, lowKey, highKey, data).withMaxNodeBytes(maxNodeBytes)
-        : new TreeNode(level, lowKey, highKey, data, offsets, maxNodeBytes);
-  }
+    @Override
+    public long getOid() {
+      return oid;
+    }
 
-  @Override
-  public long getOid() {
-    return oid;
-  }
-
-  /** Keeps the result of {@link #createWrite}, so that the apply thread need not compute it. */
-  void encodeAhead() {
-    encodedWrite = createWrite();
-  }
-
-  @Override
-  public WholeVersion createWrite() {
-    return encodedWrite != null
-        ? encodedWrite
-        : new Put(oid, NodeEnvelopes.encodeNode(oid, createNode(), rootOid, uncached));
+    @Override
+    public WholeVersion createWrite(long oid) {
+      return new Put(oid, envelope.readBytes());
+    }
   }
 }

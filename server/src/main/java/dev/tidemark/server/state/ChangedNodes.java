@@ -5,6 +5,7 @@ import dev.tidemark.server.state.PreparedCommit.DecodedMap;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
+import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -63,7 +64,7 @@ final class ChangedNodes implements NodeStore {
   public TreeNode getNode(long oid) {
     ChangedNode changed = nodes.get(oid);
     if (changed != null) {
-      return changed.createNode();
+      return changed.readNode();
     }
     TreeNode built = builtLeaves.remove(oid);
     return built != null ? built : getCachedNode(oid).createLatestNode();
@@ -209,7 +210,14 @@ final class ChangedNodes implements NodeStore {
 
   @Override
   public void setNode(long oid, TreeNode node) {
-    nodes.put(oid, new ChangedNode(oid, map, node, evaluation.tryReserveCacheBytes(node)));
+    nodes.put(
+        oid,
+        evaluation.tryReserveCacheBytes(node)
+            ? new ChangedNode.Decoded(oid, map, node)
+            : new ChangedNode.Buffered(
+                oid,
+                evaluation.envelopes.addEnvelope(
+                    NodeEnvelopes.encodeNode(oid, node, map.rootOid(), map.uncached()))));
   }
 
   @Override
@@ -225,18 +233,19 @@ final class ChangedNodes implements NodeStore {
       // A merge with its neighbor may have replaced a leaf after it was patched.
       if (!nodes.containsKey(patch.oid()) && !deletedOids.contains(patch.oid())) {
         patches.add(patch);
-        changedOids.addNode(patch.oid(), false);
+        changedOids.addNodes(patch.oid(), 1, false);
       }
     }
-    List<ChangedNode> encodedNodes = new ArrayList<>();
+    List<ChangedNode.Decoded> encodedNodes = new ArrayList<>();
     nodes.forEach(
         (oid, changed) -> {
           Patch patch = updateCache(changed);
-          changedOids.addNode(oid, createdOids.contains(oid));
+          changedOids.addNodes(oid, 1, createdOids.contains(oid));
           if (patch == null) {
             versions.addVersion(changed);
-            if (changed.isCacheable() && nodes.size() >= MIN_PARALLEL_NODES) {
-              encodedNodes.add(changed);
+            if (changed instanceof ChangedNode.Decoded decoded
+                && nodes.size() >= MIN_PARALLEL_NODES) {
+              encodedNodes.add(decoded);
             }
           } else {
             patches.add(patch);
@@ -249,7 +258,7 @@ final class ChangedNodes implements NodeStore {
     deletedOids.forEach(
         (long oid) -> {
           table.removeNode(oid);
-          changedOids.addNode(oid, createdOids.contains(oid));
+          changedOids.addNodes(oid, 1, createdOids.contains(oid));
           versions.addWrite(new Delete(oid));
         });
     long patchBytes = 0;
@@ -265,11 +274,11 @@ final class ChangedNodes implements NodeStore {
   /** Returns the patch that may be stored instead of {@code changed}, or null. */
   private @Nullable Patch updateCache(ChangedNode changed) {
     long oid = changed.getOid();
-    if (!changed.isCacheable()) {
+    if (changed instanceof ChangedNode.Buffered) {
       table.removeNode(oid);
       return null;
     }
-    TreeNode node = changed.createNode();
+    TreeNode node = changed.readNode();
     CachedNode previous = table.findNode(oid);
     Patch patch = previous == null ? null : previous.createInnerPatch(node);
     int chainLength = previous == null || patch == null ? 0 : previous.baseChainLength + 1;

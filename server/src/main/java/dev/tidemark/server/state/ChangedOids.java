@@ -16,6 +16,11 @@ final class ChangedOids {
 
   private final LongArrayList invalidatedOids = new LongArrayList();
   private final LongArrayList uncachedOids = new LongArrayList();
+
+  /** The first OID and the count of each range of new nodes, which is expanded only once. */
+  private final LongArrayList createdRanges = new LongArrayList(0);
+
+  private int rangeOidCount;
   private long uncachedRootOid = NO_MAP;
   private boolean rootAdded;
 
@@ -29,7 +34,20 @@ final class ChangedOids {
     rootAdded = false;
   }
 
-  void addNode(long oid, boolean created) {
+  void addNodes(long firstOid, int count, boolean created) {
+    if (created && count > 1) {
+      createdRanges.add(firstOid + 1);
+      createdRanges.add(count - 1);
+      rangeOidCount += count - 1;
+      addNode(firstOid, true);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      addNode(firstOid + index, created);
+    }
+  }
+
+  private void addNode(long oid, boolean created) {
     if (uncachedRootOid == NO_MAP || created) {
       invalidatedOids.add(oid);
     } else if (oid != uncachedRootOid) {
@@ -42,16 +60,24 @@ final class ChangedOids {
   }
 
   long[] listInvalidated() {
-    return sortOids(invalidatedOids);
+    long[] oids = invalidatedOids.toArray(new long[invalidatedOids.size() + rangeOidCount]);
+    int size = invalidatedOids.size();
+    for (int index = 0; index < createdRanges.size(); index += 2) {
+      for (long offset = 0; offset < createdRanges.getLong(index + 1); offset++) {
+        oids[size++] = createdRanges.getLong(index) + offset;
+      }
+    }
+    return sortOids(oids);
   }
 
   CommitRecord extendRecord(CommitRecord record) {
-    return uncachedOids.isEmpty() ? record : record.withUncachedNodes(sortOids(uncachedOids));
+    return uncachedOids.isEmpty()
+        ? record
+        : record.withUncachedNodes(sortOids(uncachedOids.toLongArray()));
   }
 
-  private static long[] sortOids(LongArrayList oids) {
-    long[] sorted = oids.toLongArray();
-    Arrays.sort(sorted);
-    return sorted;
+  private static long[] sortOids(long[] oids) {
+    Arrays.sort(oids);
+    return oids;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.protocol.Mutation;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.tree.TreeNode;
 import java.util.List;
 import java.util.ListIterator;
@@ -14,6 +15,7 @@ final class CommitEvaluation {
   final long tid;
   final long previousTid;
   final LongSupplier oidAllocator;
+  final EnvelopeBuffer envelopes;
 
   /** What is left of the commit's allowance for changed nodes that will be cached. */
   private long cacheableBytes;
@@ -32,7 +34,9 @@ final class CommitEvaluation {
       LeafHints leafHints,
       Command.Commit commit,
       long previousTid,
-      LongSupplier oidAllocator) {
+      LongSupplier oidAllocator,
+      EnvelopeBuffer envelopes) {
+    this.envelopes = envelopes;
     this.store = store;
     this.table = table;
     this.leafHints = leafHints;

@@ -16,6 +16,9 @@ public interface CommitEvaluator {
   /** Announces the checkpoint after which the commits follow. */
   default void startAt(long lastCommitTid) {}
 
+  /** Announces the cluster's format level for the commits that follow. */
+  default void setFormatLevel(int level) {}
+
   /** {@code oidAllocator} issues the OIDs of the objects that the evaluation itself creates. */
   ChangeSet evaluateCommit(PreparedCommit prepared, long previousTid, LongSupplier oidAllocator);
 

@@ -1,5 +1,7 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.storage.run.RunFormat;
+
 /**
  * The levels of the stored formats. A cluster writes the formats of a level only after it has
  * applied a {@link Command.RaiseFormatLevel} to it.
@@ -24,4 +26,8 @@ public final class FormatLevels {
   public static final int MAX = 4;
 
   private FormatLevels() {}
+
+  public static RunFormat getRunFormat(int level) {
+    return level < RELEASE_0_5 ? RunFormat.LEVEL_3 : RunFormat.LEVEL_4;
+  }
 }

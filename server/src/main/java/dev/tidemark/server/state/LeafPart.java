@@ -50,6 +50,9 @@ final class LeafPart implements LeafStore {
     for (TreeNode leaf : builtLeaves.values()) {
       heldBytes += CachedNode.computeWeightBytes(leaf);
     }
+    for (TreeNode leaf : wholeLeaves.values()) {
+      heldBytes += CachedNode.computeWeightBytes(leaf);
+    }
     return heldBytes;
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.base.HeapShare;
+import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.MapOperations;
 import dev.tidemark.protocol.Mutation.WholeVersion;
@@ -8,17 +10,23 @@ import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.run.EnvelopeBuffer;
+import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
+import dev.tidemark.storage.run.RunChanges;
+import dev.tidemark.storage.run.RunCommit;
 import dev.tidemark.storage.run.RunEvaluator;
+import dev.tidemark.storage.run.RunFormat;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
 import dev.tidemark.tree.LeafUpdate;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeUpdate;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +62,16 @@ public final class MapEvaluator implements CommitEvaluator {
   private record LeafChanges(
       DecodedMap map, @Nullable ChangedNodes nodes, KeyOperations remainder) {}
 
+  /** Covers the flush and the merges that one tick of a run map installs. */
+  private static final long MIN_BUFFERED_HEAP_BYTES = 20 << 20;
+
   private final NodeCachingStore store;
   private final TreeUpdater updater;
   private final RunEvaluator runs;
   private final LeafHints leafHints = new LeafHints();
   private final EnvelopeBuffer.Overflow overflow;
-  private EnvelopeBuffer runEnvelopes;
+  private EnvelopeBuffer envelopes;
+  private RunFormat runFormat = RunFormat.LEVEL_3;
 
   public MapEvaluator(NodeCachingStore store) {
     this(store, EnvelopeBuffer.Overflow.NONE);
@@ -75,15 +87,28 @@ public final class MapEvaluator implements CommitEvaluator {
       RunEvaluator runs,
       EnvelopeBuffer.Overflow overflow) {
     this.overflow = overflow;
-    runEnvelopes = new EnvelopeBuffer(overflow);
+    envelopes = new EnvelopeBuffer(overflow);
     this.runs = runs;
     this.updater = updater;
     this.store = store;
   }
 
+  /** Returns the overflow into {@code directory} for a process with {@code heapBytes}. */
+  public static EnvelopeBuffer.Overflow createOverflow(Disk disk, Path directory, long heapBytes) {
+    return new EnvelopeBuffer.Overflow(
+        disk,
+        directory,
+        Math.max(MIN_BUFFERED_HEAP_BYTES, HeapShare.RUN_CACHE.getBytes(heapBytes)));
+  }
+
   @Override
   public void startAt(long lastCommitTid) {
     store.startAt(lastCommitTid);
+  }
+
+  @Override
+  public void setFormatLevel(int level) {
+    runFormat = FormatLevels.getRunFormat(level);
   }
 
   @Override
@@ -95,7 +120,8 @@ public final class MapEvaluator implements CommitEvaluator {
           commit.tid(),
           table -> {
             CommitEvaluation evaluation =
-                new CommitEvaluation(store, table, leafHints, commit, previousTid, oidAllocator);
+                new CommitEvaluation(
+                    store, table, leafHints, commit, previousTid, oidAllocator, envelopes);
             Queue<LeafChanges> updatedMaps = new ArrayDeque<>(prepared.maps().size());
             for (DecodedMap map : prepared.maps()) {
               updatedMaps.add(updateLeaves(evaluation, map));
@@ -111,8 +137,8 @@ public final class MapEvaluator implements CommitEvaluator {
 
   @Override
   public void releaseResult() {
-    runEnvelopes.close();
-    runEnvelopes = new EnvelopeBuffer(overflow);
+    envelopes.close();
+    envelopes = new EnvelopeBuffer(overflow);
   }
 
   private LeafChanges updateLeaves(CommitEvaluation evaluation, DecodedMap map) {
@@ -130,6 +156,9 @@ public final class MapEvaluator implements CommitEvaluator {
         new PendingVersions(commit.mutations().size(), bytes -> store.recordWrittenNodes(1, bytes));
     List<Patch> patches = new ArrayList<>();
     ChangedOids changedOids = new ChangedOids();
+    RunCommit runCommit =
+        new RunCommit(
+            evaluation.tid, evaluation.previousTid, runFormat, evaluation.oidAllocator, envelopes);
     for (Mutation mutation : commit.mutations()) {
       switch (mutation) {
         case MapOperations operations -> {
@@ -139,7 +168,10 @@ public final class MapEvaluator implements CommitEvaluator {
                   : updatedMaps.remove();
           ChangedNodes nodes = leaves.nodes();
           if (nodes == null) {
-            applyRunWrite(evaluation, leaves.map(), versions, changedOids);
+            DecodedMap map = leaves.map();
+            changedOids.startMap(map.rootOid(), /* uncached= */ true);
+            runs.applyWrite(runCommit, map.rootOid(), map.write())
+                .visitObjects(new RunVersionCollector(store, versions, changedOids));
           } else {
             updater.completeWrite(
                 nodes, operations.oid(), leaves.map().write(), leaves.remainder());
@@ -163,26 +195,28 @@ public final class MapEvaluator implements CommitEvaluator {
         changedOids.extendRecord(commit.record()));
   }
 
-  private void applyRunWrite(
-      CommitEvaluation evaluation,
-      DecodedMap map,
-      PendingVersions versions,
-      ChangedOids changedOids) {
-    int copyCount = store.getNodeCopyCount();
-    changedOids.startMap(map.rootOid(), /* uncached= */ true);
-    runs.applyWrite(
-            map.rootOid(),
-            map.write(),
-            evaluation.tid,
-            evaluation.previousTid,
-            evaluation.oidAllocator,
-            runEnvelopes)
-        .visitObjects(
-            (oid, envelope, created) -> {
-              versions.addRunVersion(oid, envelope);
-              changedOids.addNode(oid, created);
-              store.recordWrittenNodes(
-                  copyCount, envelope == null ? 0 : (long) copyCount * envelope.getSizeBytes());
-            });
+  private record RunVersionCollector(
+      NodeCachingStore store, PendingVersions versions, ChangedOids changedOids)
+      implements RunChanges.Visitor {
+    @Override
+    public void visitObject(long oid, BufferedEnvelope envelope, boolean created) {
+      versions.addRunVersion(oid, envelope);
+      changedOids.addNodes(oid, 1, created);
+      recordWrittenObjects(1, envelope.getSizeBytes());
+    }
+
+    @Override
+    public void visitRange(
+        long firstOid, int count, LongFunction<byte @Nullable []> envelopeSource, boolean created) {
+      versions.addRange(firstOid, count, envelopeSource);
+      changedOids.addNodes(firstOid, count, created);
+      byte[] firstEnvelope = envelopeSource.apply(firstOid);
+      recordWrittenObjects(count, firstEnvelope == null ? 0 : firstEnvelope.length);
+    }
+
+    private void recordWrittenObjects(int count, long objectBytes) {
+      int recordCount = count * store.getNodeCopyCount();
+      store.recordWrittenNodes(recordCount, recordCount * objectBytes);
+    }
   }
 }

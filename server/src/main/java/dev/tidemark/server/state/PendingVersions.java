@@ -4,10 +4,12 @@ import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +17,15 @@ import org.jspecify.annotations.Nullable;
  * of a commit's nodes are never in memory together.
  */
 final class PendingVersions extends AbstractList<WholeVersion> {
+  /** The versions of {@link #getCount} consecutive OIDs, from {@link #getOid}. */
   interface PendingVersion {
     long getOid();
 
-    WholeVersion createWrite();
+    default int getCount() {
+      return 1;
+    }
+
+    WholeVersion createWrite(long oid);
   }
 
   private record EncodedVersion(WholeVersion write) implements PendingVersion {
@@ -28,7 +35,7 @@ final class PendingVersions extends AbstractList<WholeVersion> {
     }
 
     @Override
-    public WholeVersion createWrite() {
+    public WholeVersion createWrite(long oid) {
       return write;
     }
   }
@@ -40,13 +47,36 @@ final class PendingVersions extends AbstractList<WholeVersion> {
     }
 
     @Override
-    public WholeVersion createWrite() {
+    public WholeVersion createWrite(long oid) {
       return WholeVersion.fromEnvelope(oid, envelope.readBytes());
+    }
+  }
+
+  private record VersionRange(
+      long firstOid, int count, LongFunction<byte @Nullable []> envelopeSource)
+      implements PendingVersion {
+    @Override
+    public long getOid() {
+      return firstOid;
+    }
+
+    @Override
+    public int getCount() {
+      return count;
+    }
+
+    @Override
+    public WholeVersion createWrite(long oid) {
+      return WholeVersion.fromEnvelope(oid, envelopeSource.apply(oid));
     }
   }
 
   private final List<PendingVersion> versions;
   private final IntConsumer nodeBytesListener;
+  private int versionCount;
+
+  /** The index in this list at which each of {@link #versions} starts; null if none is a range. */
+  private int @Nullable [] startIndexes;
 
   /** {@code nodeBytesListener} gets the size of each node that is encoded. */
   PendingVersions(int expectedCount, IntConsumer nodeBytesListener) {
@@ -55,29 +85,45 @@ final class PendingVersions extends AbstractList<WholeVersion> {
   }
 
   void addWrite(WholeVersion write) {
-    versions.add(new EncodedVersion(write));
+    addVersion(new EncodedVersion(write));
   }
 
-  /** Adds a version of an object of a run map; a null {@code envelope} deletes it. */
-  void addRunVersion(long oid, @Nullable BufferedEnvelope envelope) {
-    versions.add(
-        envelope == null
-            ? new EncodedVersion(WholeVersion.fromEnvelope(oid, null))
-            : new RunVersion(oid, envelope));
+  void addRunVersion(long oid, BufferedEnvelope envelope) {
+    addVersion(new RunVersion(oid, envelope));
+  }
+
+  /** {@code envelopeSource} returns the envelope of an OID, or null to delete it. */
+  void addRange(long firstOid, int count, LongFunction<byte @Nullable []> envelopeSource) {
+    addVersion(new VersionRange(firstOid, count, envelopeSource));
   }
 
   void addVersion(PendingVersion version) {
     versions.add(version);
+    versionCount += version.getCount();
   }
 
+  /** Call it after the last addition, and before the first read. */
   void sortByOid() {
     versions.sort(Comparator.comparingLong(PendingVersion::getOid));
+    if (versionCount > versions.size()) {
+      startIndexes = new int[versions.size()];
+      for (int index = 1; index < startIndexes.length; index++) {
+        startIndexes[index] = startIndexes[index - 1] + versions.get(index - 1).getCount();
+      }
+    }
   }
 
   @Override
   public WholeVersion get(int index) {
-    PendingVersion version = versions.get(index);
-    WholeVersion write = version.createWrite();
+    int position = Objects.checkIndex(index, versionCount);
+    int offset = 0;
+    if (startIndexes != null) {
+      int found = Arrays.binarySearch(startIndexes, index);
+      position = found >= 0 ? found : -found - 2;
+      offset = index - startIndexes[position];
+    }
+    PendingVersion version = versions.get(position);
+    WholeVersion write = version.createWrite(version.getOid() + offset);
     if (version instanceof ChangedNode) {
       nodeBytesListener.accept(Objects.requireNonNull(write.envelope()).length);
     }
@@ -86,6 +132,6 @@ final class PendingVersions extends AbstractList<WholeVersion> {
 
   @Override
   public int size() {
-    return versions.size();
+    return versionCount;
   }
 }

@@ -24,7 +24,8 @@ public final class SalvagingEvaluator implements CommitEvaluator {
   private long nextNodeOid;
 
   /** Evaluates only the commits that {@code store} lacks. */
-  public SalvagingEvaluator(ObjectStore store, long firstNodeOid) {
+  public SalvagingEvaluator(
+      ObjectStore store, long firstNodeOid, EnvelopeBuffer.Overflow overflow) {
     storedTid = store.getLastTid();
     nextNodeOid = firstNodeOid;
     NodeCachingStore nodes = new NodeCachingStore(store);
@@ -33,7 +34,7 @@ public final class SalvagingEvaluator implements CommitEvaluator {
             nodes,
             SalvagingNodeStore.UPDATER,
             new RunEvaluator(nodes.getRuns(), /* skipsDamage= */ true),
-            EnvelopeBuffer.Overflow.NONE);
+            overflow);
     evaluator.startAt(storedTid);
   }
 
@@ -45,6 +46,16 @@ public final class SalvagingEvaluator implements CommitEvaluator {
   public static long computeFirstNodeOid(ReplicatedState stateWithoutNodes) {
     return Math.min(
         stateWithoutNodes.getNextOid() + NODE_OID_MARGIN, Limits.MAX_OID - NODE_OID_MARGIN);
+  }
+
+  @Override
+  public void setFormatLevel(int level) {
+    evaluator.setFormatLevel(level);
+  }
+
+  @Override
+  public void releaseResult() {
+    evaluator.releaseResult();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.server.state;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
 import dev.tidemark.tree.LeafStore;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeNode;
@@ -56,7 +57,7 @@ record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
     try {
       TreeTail.visitDeletedLeaves(nodes, rootOid, write, _ -> {});
       return false;
-    } catch (DamagedRecordException _) {
+    } catch (DamagedRecordException | MalformedTreeException _) {
       return true;
     }
   }
@@ -67,7 +68,7 @@ record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
       try {
         var _ = nodes.findEntry(rootOid, operations.getKey(index));
         readableIndexes.add(index);
-      } catch (DamagedRecordException damage) {
+      } catch (DamagedRecordException | MalformedTreeException damage) {
         LOGGER.warn(
             "A write of a key of map {} is lost with its node: {}", rootOid, damage.getMessage());
       }
@@ -80,7 +81,7 @@ record SalvagingNodeStore(NodeStore nodes) implements NodeStore {
     try {
       var _ = nodes.getNode(oid);
       return false;
-    } catch (DamagedRecordException _) {
+    } catch (DamagedRecordException | MalformedTreeException _) {
       return true;
     }
   }

@@ -88,6 +88,7 @@ public final class StateMachine {
     }
     store.setHorizon(checkpoint.horizonTid);
     evaluator.startAt(checkpoint.lastCommitTid);
+    evaluator.setFormatLevel(checkpoint.formatLevel);
   }
 
   /**
@@ -192,6 +193,7 @@ public final class StateMachine {
           next.commitCount = 0;
         }
         next.formatLevel = Math.max(next.formatLevel, level);
+        evaluator.setFormatLevel(next.formatLevel);
       }
       case Command.RecordHeap(int memberId, long heapBytes) -> {
         next.heapBytesByMemberId = new TreeMap<>(next.heapBytesByMemberId);

@@ -12,9 +12,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The envelopes that one commit writes to run maps, until the store has them. The merges that fall
- * due in a commit do not depend on its size, so its vote cannot reserve heap for them. What exceeds
- * a limit therefore waits in an unlinked file (journal/bugs/bug-411-merges-exhaust-heap.md).
+ * The envelopes that one commit writes to maps, until the store has them. The merges that fall due
+ * and the leaves that change depend on a state that its vote may not have seen, so the vote cannot
+ * reserve heap for them. What exceeds a limit therefore waits in an unlinked file
+ * (journal/bugs/bug-411-merges-exhaust-heap.md).
  *
  * <p>The apply thread adds envelopes, and any thread may read them until {@link #close}.
  */
@@ -61,7 +62,7 @@ public final class EnvelopeBuffer implements AutoCloseable {
       ByteBuffer bytes = ByteBuffer.allocate(sizeBytes);
       try {
         if (!file.readFully(bytes, offset)) {
-          throw new EOFException("The file of merged runs ends before " + (offset + sizeBytes));
+          throw new EOFException("The file of changed nodes ends before " + (offset + sizeBytes));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -88,7 +89,7 @@ public final class EnvelopeBuffer implements AutoCloseable {
   }
 
   /** Waits while the disk is full, as the store does. */
-  BufferedEnvelope addEnvelope(byte[] envelope) {
+  public BufferedEnvelope addEnvelope(byte[] envelope) {
     if (unreservedBytes + envelope.length <= overflow.heapBytes) {
       unreservedBytes += envelope.length;
       return new HeapEnvelope(envelope);

@@ -1,5 +1,6 @@
 package dev.tidemark.storage.run;
 
+import dev.tidemark.tree.MalformedTreeException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,12 @@ final class MergeTask implements Runnable {
   /** Null once it has started or is cancelled, which releases the commit that it refers to. */
   private volatile @Nullable Supplier<RunMerger.Result> computation;
 
+  private final Runnable malformedInputListener;
   private RunMerger.@Nullable Result result;
 
-  MergeTask(Supplier<RunMerger.Result> computation) {
+  /** {@code malformedInputListener} runs if an input does not decode. */
+  MergeTask(Supplier<RunMerger.Result> computation, Runnable malformedInputListener) {
+    this.malformedInputListener = malformedInputListener;
     this.computation = computation;
   }
 
@@ -31,6 +35,8 @@ final class MergeTask implements Runnable {
       if (started != null) {
         result = started.get();
       }
+    } catch (MalformedTreeException _) {
+      malformedInputListener.run();
     } catch (RuntimeException failure) {
       // The map may be gone. Otherwise apply repeats the merge, and reports a failure that remains.
       LOGGER.debug("A merge of runs has failed", failure);

@@ -2,6 +2,7 @@ package dev.tidemark.storage.run;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.NodeCodec;
 import java.nio.BufferUnderflowException;
@@ -17,8 +18,8 @@ enum PayloadType {
   BLOCK(RunBlock::decode),
   SLOT(Slot::decode);
 
-  /** Far above any valid object. It bounds the memory of reading one that is of no run map. */
-  static final int MAX_ENVELOPE_BYTES = 8 << 20;
+  /** Far above a slot, the only type that apply compresses. */
+  private static final int MAX_EXPANDED_BYTES = 8 << 20;
 
   @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
   private final Function<PayloadReader, Object> decoder;
@@ -32,14 +33,23 @@ enum PayloadType {
     return (byte) ordinal();
   }
 
+  /**
+   * Bounds the memory of expanding an object that is of no run map. A plain envelope has no limit,
+   * so apply reads all that it writes. An import compresses the indexes, which grow with their
+   * runs.
+   */
+  boolean canExpand(byte[] envelope) {
+    int maxBytes = this == INDEX ? Limits.MAX_ENVELOPE_BYTES : MAX_EXPANDED_BYTES;
+    return Compression.getExpandedBytes(envelope) <= Math.max(envelope.length, maxBytes);
+  }
+
   /** Decodes an intact envelope of this type, or throws a {@link MalformedTreeException}. */
   Object decodeEnvelope(long oid, byte @Nullable [] envelope) {
     try {
       if (envelope == null) {
         throw new MalformedTreeException("it is absent");
       }
-      PayloadReader.checkCondition(
-          Compression.getExpandedBytes(envelope) <= MAX_ENVELOPE_BYTES, "it is too large");
+      PayloadReader.checkCondition(canExpand(envelope), "it is too large");
       ByteBuffer payload =
           NodeCodec.viewRunPayload(
               Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));

@@ -12,6 +12,7 @@ final class RunBuilder {
 
   private final long rootOid;
   private final int blockBytes;
+  private final RunFormat format;
   private final PayloadWriter block;
   private final IntArrayList groupOffsets = new IntArrayList();
   private final List<byte[]> blockEnvelopes = new ArrayList<>();
@@ -22,13 +23,15 @@ final class RunBuilder {
   private int lastKeyLength;
   private int lastTermLength;
   private int blockOperationCount;
+  private int minBlockBytes;
   private int finishedBytes;
   private int operationCount;
   private int removalCount;
   private int termRemovalCount;
   private int maxTermRemovalCount;
 
-  RunBuilder(long rootOid, int blockBytes) {
+  RunBuilder(long rootOid, int blockBytes, RunFormat format) {
+    this.format = format;
     this.rootOid = rootOid;
     this.blockBytes = blockBytes;
     block = new PayloadWriter(PayloadType.BLOCK, blockBytes + 256);
@@ -106,6 +109,7 @@ final class RunBuilder {
   private void writeOperation(OperationSource source, int sharedLength) {
     if (blockOperationCount == 0) {
       boundaryKeys.add(source.copyKey());
+      minBlockBytes = Math.max(blockBytes, format.blockBytesPerKeyByte * source.keyLength);
     }
     if (blockOperationCount++ % RunBlock.GROUP_SIZE == 0) {
       groupOffsets.add(block.getSize());
@@ -120,7 +124,7 @@ final class RunBuilder {
       block.putVarint(valueLength);
     }
     block.putBytes(source.data, source.keyOffset + sharedLength, suffixLength + valueLength);
-    if (block.getSize() >= blockBytes) {
+    if (block.getSize() >= minBlockBytes) {
       finishBlock();
     }
   }

@@ -1,11 +1,11 @@
 package dev.tidemark.storage.run;
 
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +28,9 @@ public final class RunEvaluator {
   private final Long2ObjectLinkedOpenHashMap<RunMapState> statesByRoot =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The format of the started merges. */
+  private RunFormat taskFormat = RunFormat.LEVEL_3;
+
   /**
    * With {@code skipsDamage}, a merge of unreadable objects is dropped, and so is a write that
    * needs one. That changes the result, so it is only for a forced recovery.
@@ -44,21 +47,16 @@ public final class RunEvaluator {
         : statesByRoot.containsKey(rootOid) || runs.isRunMapAt(rootOid, previousTid);
   }
 
-  /**
-   * Evaluates a write of the commit {@code tid}. It reads the store only at {@code previousTid}.
-   *
-   * @param buffer is shared by the commit's maps, and holds the result's envelopes
-   */
-  public RunChanges applyWrite(
-      long rootOid,
-      MapWrite write,
-      long tid,
-      long previousTid,
-      LongSupplier oidAllocator,
-      EnvelopeBuffer buffer) {
-    buffer.addReservedHeap(write.operations().data().length);
-    RunChanges changes = new RunChanges(buffer, oidAllocator);
-    RunMapUpdate update = new RunMapUpdate(runs, rootOid, tid, previousTid, changes, skipsDamage);
+  /** Evaluates one write of {@code commit}. */
+  public RunChanges applyWrite(RunCommit commit, long rootOid, MapWrite write) {
+    if (commit.format != taskFormat) {
+      // A merge's result has the format of the commit that installs it, as after a restart.
+      statesByRoot.values().forEach(RunMapState::cancelTasks);
+      taskFormat = commit.format;
+    }
+    commit.buffer.addReservedHeap(write.operations().data().length);
+    RunChanges changes = new RunChanges(commit, rootOid);
+    RunMapUpdate update = new RunMapUpdate(runs, rootOid, commit, changes, skipsDamage);
     RunMapState state = statesByRoot.getAndMoveToLast(rootOid);
     long previousTick = state == null ? -1 : state.root.tick();
     if (write.action() != MapWrite.Action.UPDATE) {
@@ -92,7 +90,7 @@ public final class RunEvaluator {
   private @Nullable RunMapState readState(RunMapUpdate update, long rootOid) {
     try {
       return update.resumeMap();
-    } catch (DamagedRecordException damage) {
+    } catch (DamagedRecordException | MalformedTreeException damage) {
       if (!skipsDamage) {
         throw damage;
       }

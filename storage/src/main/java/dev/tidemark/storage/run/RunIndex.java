@@ -4,6 +4,8 @@ import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,12 @@ record RunIndex(long[] blockOids, byte[] keys, int[] keyBounds, TermFilter filte
     payload.putVarint(words.length);
     Arrays.stream(words).forEach(word -> payload.putFixed(word, Long.BYTES));
     return payload.encodeEnvelope(blockOids, rootOid);
+  }
+
+  boolean hasKeys(List<byte[]> boundaryKeys) {
+    return boundaryKeys.size() == blockOids.length + 1
+        && IntStream.range(0, boundaryKeys.size())
+            .allMatch(index -> compareKey(index, boundaryKeys.get(index)) == 0);
   }
 
   /** Returns whether the run's first and last key leave room for a key of {@code interval}. */

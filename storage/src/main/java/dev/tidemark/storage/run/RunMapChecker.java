@@ -45,7 +45,7 @@ public final class RunMapChecker {
 
   /** Returns whether an intact {@code envelope} claims to be an object of a run map. */
   public static boolean isRunObject(byte[] envelope) {
-    return Compression.getExpandedBytes(envelope) <= PayloadType.MAX_ENVELOPE_BYTES
+    return PayloadType.ROOT.canExpand(envelope)
         && Compression.isWellFormed(envelope)
         && NodeCodec.isRunObject(Envelope.viewData(ByteBuffer.wrap(Compression.expand(envelope))));
   }
@@ -133,8 +133,27 @@ public final class RunMapChecker {
   /** Builds the run again from its operations, which must give its summary, index and blocks. */
   private void checkRun(Run run, KeyInterval range, int maxNodeBytes) {
     RunIndex index = reader.readIndex(run);
+    BuiltRun expected =
+        Arrays.stream(RunFormat.values())
+            .map(format -> rebuildRun(index, range, maxNodeBytes, format))
+            .filter(
+                built ->
+                    built.createRun(run.indexOid()).equals(run)
+                        && index.hasKeys(built.boundaryKeys()))
+            .findFirst()
+            .orElseThrow(
+                () -> new MalformedTreeException("a run differs from its summary or its index"));
+    long[] blockOids = index.blockOids();
+    for (int blockIndex = 0; blockIndex < blockOids.length; blockIndex++) {
+      visitExpectedObject(blockOids[blockIndex], expected.blockEnvelopes().get(blockIndex));
+    }
+    visitExpectedObject(run.indexOid(), RunIndex.encodeEnvelope(expected, blockOids, rootOid));
+  }
+
+  private BuiltRun rebuildRun(
+      RunIndex index, KeyInterval range, int maxNodeBytes, RunFormat format) {
     RunBuilder builder =
-        new RunBuilder(rootOid, RunLimits.fromNodeBytes(maxNodeBytes).blockBytes());
+        new RunBuilder(rootOid, RunLimits.fromNodeBytes(maxNodeBytes).blockBytes(), format);
     RunSource source = new RunSource(reader, index, false);
     KeyInterval remainder = range;
     for (source.seek(OperationSource.NO_BYTES); !source.exhausted; source.advance()) {
@@ -146,16 +165,7 @@ public final class RunMapChecker {
       remainder = remainder.getRemainder(key, false);
       builder.addOperation(source);
     }
-    BuiltRun expected = builder.buildRun();
-    long[] blockOids = index.blockOids();
-    PayloadReader.checkCondition(
-        expected.createRun(run.indexOid()).equals(run)
-            && expected.blockEnvelopes().size() == blockOids.length,
-        "a run differs from its summary");
-    for (int blockIndex = 0; blockIndex < blockOids.length; blockIndex++) {
-      visitExpectedObject(blockOids[blockIndex], expected.blockEnvelopes().get(blockIndex));
-    }
-    visitExpectedObject(run.indexOid(), RunIndex.encodeEnvelope(expected, blockOids, rootOid));
+    return builder.buildRun();
   }
 
   private void visitExpectedObject(long oid, byte[] expectedEnvelope) {

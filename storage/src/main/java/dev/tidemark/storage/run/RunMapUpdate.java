@@ -1,9 +1,9 @@
 package dev.tidemark.storage.run;
 
-import dev.tidemark.base.Invariant;
 import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.tree.KeyOperations;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,22 +19,17 @@ final class RunMapUpdate {
 
   private final RunStore runs;
   private final long rootOid;
-  private final long tid;
+  private final RunCommit commit;
   private final long previousTid;
   private final RunChanges changes;
   private final boolean skipsDamage;
 
   RunMapUpdate(
-      RunStore runs,
-      long rootOid,
-      long tid,
-      long previousTid,
-      RunChanges changes,
-      boolean skipsDamage) {
+      RunStore runs, long rootOid, RunCommit commit, RunChanges changes, boolean skipsDamage) {
     this.runs = runs;
     this.rootOid = rootOid;
-    this.tid = tid;
-    this.previousTid = previousTid;
+    this.commit = commit;
+    this.previousTid = commit.previousTid;
     this.changes = changes;
     this.skipsDamage = skipsDamage;
   }
@@ -72,7 +67,7 @@ final class RunMapUpdate {
         new BufferNode(
             1, List.of(new BufferNode.Child(OperationSource.NO_BYTES, leafOid)), List.of());
     int slotCount = RunLimits.fromNodeBytes(write.maxNodeBytes()).computeSlotCount(0);
-    LogTable table = createTable(slotCount, tick + 1);
+    LogTable table = changes.createTable(slotCount, tick + 1);
     RunRoot root =
         new RunRoot(write.maxNodeBytes(), tick + 1, top, List.of(table), List.of(), List.of());
     changes.writeObject(rootOid, root.encodeEnvelope());
@@ -105,10 +100,7 @@ final class RunMapUpdate {
     RunMerger.Result[] results = new RunMerger.Result[parts.size()];
     runs.parallelReads.forEachIndex(
         results.length,
-        index ->
-            results[index] =
-                new RunMerger(createReader(RunReader.Mode.MERGING), limits)
-                    .mergeSlots(List.of(parts.get(index))));
+        index -> results[index] = createMerger(limits).mergeSlots(List.of(parts.get(index))));
     for (RunMerger.Result result : results) {
       advanceTick(state, limits, result);
     }
@@ -137,7 +129,7 @@ final class RunMapUpdate {
     if (contents == null) {
       return;
     }
-    contents.appendSlot(index, tid, operations);
+    contents.appendSlot(index, commit.tid, operations);
     runs.cache.updateTableSize(table);
     if (index + 1 < table.capacity()) {
       // Saves readers the load of the next slot. In a replay, a later commit may have written it.
@@ -175,7 +167,7 @@ final class RunMapUpdate {
     // Snapshots from just before this tick still read the table that it flushes.
     state.lastFlushedTables.forEach(runs.cache::removeTable);
     state.lastFlushedTables = flushedTables;
-    tables.add(replaceTables(flushedTables, limits.computeSlotCount(tick), tick));
+    tables.add(replaceTables(flushedTables, selectSlotCount(flushedTables, limits, tick), tick));
 
     List<Merge> merges = new ArrayList<>();
     for (Merge merge : root.merges()) {
@@ -220,13 +212,24 @@ final class RunMapUpdate {
     try {
       step.run();
       return true;
-    } catch (DamagedRecordException damage) {
+    } catch (DamagedRecordException | MalformedTreeException damage) {
       if (!skipsDamage) {
         throw damage;
       }
       LOGGER.warn("A merge in map {} is skipped: {}", rootOid, damage.getMessage());
       return false;
     }
+  }
+
+  /** A table that stays small only makes the next tick come sooner, which may then enlarge it. */
+  private int selectSlotCount(List<LogTable> flushedTables, RunLimits limits, long tick) {
+    if (commit.createdSlotCount < commit.format.maxCreatedSlotCount) {
+      return limits.computeSlotCount(tick);
+    }
+    return flushedTables.stream()
+        .mapToInt(LogTable::capacity)
+        .max()
+        .orElse(limits.computeSlotCount(0));
   }
 
   /** Returns a table of {@code slotCount} slots: one of {@code flushedTables} if possible. */
@@ -236,24 +239,10 @@ final class RunMapUpdate {
       if (reused == null && table.capacity() == slotCount) {
         reused = new LogTable(table.firstOid(), slotCount, generation, 0);
       } else {
-        Arrays.stream(table.listOids(0, table.capacity())).forEach(changes::deleteObject);
+        changes.deleteTable(table);
       }
     }
-    return reused != null ? reused : createTable(slotCount, generation);
-  }
-
-  private LogTable createTable(int slotCount, long generation) {
-    LogTable table = new LogTable(changes.allocateOid(), slotCount, generation, 0);
-    for (int index = 0; index < slotCount; index++) {
-      long oid = index == 0 ? table.firstOid() : changes.allocateOid();
-      Invariant.check(
-          oid == table.firstOid() + index,
-          "the OIDs of a table are consecutive",
-          oid,
-          table.firstOid());
-      changes.writeObject(oid, Slot.UNUSED.encodeEnvelope(table, index, rootOid));
-    }
-    return table;
+    return reused != null ? reused : changes.createTable(slotCount, generation);
   }
 
   private void startTasks(RunMapState state, ParallelLoop mergeLoop) {
@@ -281,7 +270,7 @@ final class RunMapUpdate {
 
   private void startTask(RunMapState state, Object key, Supplier<RunMerger.Result> computation) {
     if (!state.tasks.containsKey(key)) {
-      MergeTask task = new MergeTask(computation);
+      MergeTask task = new MergeTask(computation, runs.createFailureListener(rootOid));
       state.tasks.put(key, task);
       runs.parallelReads.executor().execute(task);
     }
@@ -295,13 +284,12 @@ final class RunMapUpdate {
   }
 
   private RunMerger.Result computeFlush(LogTable table, RunLimits limits) {
-    return new RunMerger(createReader(RunReader.Mode.MERGING), limits)
-        .flushTable(table, runs.cache.findTable(table));
+    return createMerger(limits).flushTable(table, runs.cache.findTable(table));
   }
 
   private RunMerger.Result computeMerge(
       Merge merge, BufferNode node, RunLimits limits, ParallelLoop loop) {
-    return new RunMerger(createReader(RunReader.Mode.MERGING), limits).mergeRuns(merge, node, loop);
+    return createMerger(limits).mergeRuns(merge, node, loop);
   }
 
   /** Returns null if the root is unreadable, and damage is skipped. */
@@ -325,6 +313,10 @@ final class RunMapUpdate {
                 List.of(),
                 List.of())
             .encodeEnvelope());
+  }
+
+  private RunMerger createMerger(RunLimits limits) {
+    return new RunMerger(createReader(RunReader.Mode.MERGING), limits, commit.format);
   }
 
   private RunReader createReader(RunReader.Mode mode) {

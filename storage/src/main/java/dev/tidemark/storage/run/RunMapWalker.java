@@ -1,6 +1,7 @@
 package dev.tidemark.storage.run;
 
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -64,7 +65,7 @@ record RunMapWalker(RunReader reader, boolean skipsDamage, LongConsumer visitor)
   private void visitObject(long oid, Runnable contentVisit) {
     try {
       contentVisit.run();
-    } catch (DamagedRecordException damage) {
+    } catch (DamagedRecordException | MalformedTreeException damage) {
       if (!skipsDamage) {
         throw damage;
       }

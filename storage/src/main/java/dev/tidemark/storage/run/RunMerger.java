@@ -19,14 +19,16 @@ final class RunMerger {
 
   private final RunReader reader;
   private final RunLimits limits;
+  private final RunFormat format;
   private final List<BuiltRun> runs = new ArrayList<>();
   private final LongList replacedOids = new LongArrayList();
   private RunBuilder builder;
 
-  RunMerger(RunReader reader, RunLimits limits) {
+  RunMerger(RunReader reader, RunLimits limits, RunFormat format) {
+    this.format = format;
     this.reader = reader;
     this.limits = limits;
-    builder = new RunBuilder(reader.getRootOid(), limits.blockBytes());
+    builder = new RunBuilder(reader.getRootOid(), limits.blockBytes(), format);
   }
 
   /** Reads all that the next commits on a map need, so that {@code reader} finds any damage. */
@@ -36,7 +38,7 @@ final class RunMerger {
     RunLimits limits = RunLimits.fromNodeBytes(root.maxNodeBytes());
     for (Merge merge : root.merges()) {
       var _ =
-          new RunMerger(reader, limits)
+          new RunMerger(reader, limits, RunFormat.LEVEL_4)
               .mergeRuns(
                   merge,
                   NodePath.findNode(reader, root.top(), merge.address()).node(),
@@ -90,7 +92,8 @@ final class RunMerger {
     }
     RunMerger[] parts = new RunMerger[Math.min(children.size(), loop.maxThreadCount())];
     Arrays.setAll(
-        parts, _ -> new RunMerger(parts.length == 1 ? reader : reader.copyReader(), limits));
+        parts,
+        _ -> new RunMerger(parts.length == 1 ? reader : reader.copyReader(), limits, format));
     loop.forEachIndex(
         parts.length,
         part ->
@@ -166,7 +169,7 @@ final class RunMerger {
   private void finishRun() {
     if (!builder.isEmpty()) {
       runs.add(builder.buildRun());
-      builder = new RunBuilder(reader.getRootOid(), limits.blockBytes());
+      builder = new RunBuilder(reader.getRootOid(), limits.blockBytes(), format);
     }
   }
 }

@@ -41,6 +41,9 @@ public final class RunStore {
   /** The maps whose pending merges have started, or whose inputs a vote has read. */
   private final Set<Long> activeRootOids = ConcurrentHashMap.newKeySet();
 
+  /** The maps of which a started merge has found a malformed input. */
+  private final Set<Long> failedRootOids = ConcurrentHashMap.newKeySet();
+
   private final long capacityBytes;
 
   /**
@@ -114,7 +117,7 @@ public final class RunStore {
    * logged.
    */
   public boolean isKnownWritable(long rootOid) {
-    return activeRootOids.contains(rootOid) && !damagedInputsByRoot.containsKey(rootOid);
+    return hasReadInputs(rootOid) && !damagedInputsByRoot.containsKey(rootOid);
   }
 
   /**
@@ -126,7 +129,7 @@ public final class RunStore {
     if (write.operations().getCount() == 0 || write.action() == MapWrite.Action.CLEAR) {
       return;
     }
-    if (!activeRootOids.contains(rootOid)) {
+    if (!hasReadInputs(rootOid)) {
       readPendingInputs(rootOid, tid);
     }
     for (long oid : damagedInputsByRoot.getOrDefault(rootOid, Set.of())) {
@@ -158,10 +161,15 @@ public final class RunStore {
 
   /** After a start many votes wait for this, and only the first reads. */
   private synchronized void readPendingInputs(long rootOid, long tid) {
-    if (!activeRootOids.contains(rootOid)) {
+    if (!hasReadInputs(rootOid)) {
       RunMerger.readPendingInputs(new RunReader(this, rootOid, tid, RunReader.Mode.MERGING));
       activeRootOids.add(rootOid);
+      failedRootOids.remove(rootOid);
     }
+  }
+
+  private boolean hasReadInputs(long rootOid) {
+    return activeRootOids.contains(rootOid) && !failedRootOids.contains(rootOid);
   }
 
   long getCacheBytes() {
@@ -177,7 +185,13 @@ public final class RunStore {
       activeRootOids.add(rootOid);
     } else {
       activeRootOids.remove(rootOid);
+      failedRootOids.remove(rootOid);
     }
+  }
+
+  /** Returns what makes the next vote on a map compute its pending merges, and fail as they do. */
+  Runnable createFailureListener(long rootOid) {
+    return () -> failedRootOids.add(rootOid);
   }
 
   void recordDamagedInput(long rootOid, long oid) {

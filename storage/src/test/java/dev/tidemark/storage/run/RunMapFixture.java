@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -63,6 +64,10 @@ final class RunMapFixture {
   long maxUnreservedBytes;
 
   EnvelopeBuffer.Overflow overflow = EnvelopeBuffer.Overflow.NONE;
+  RunFormat format = RunFormat.LEVEL_4;
+
+  /** The slots that each commit has created before it writes this map. */
+  long otherMapsSlotCount;
 
   /** Whether every load needs the disk. */
   volatile boolean isCold;
@@ -120,20 +125,40 @@ final class RunMapFixture {
     AtomicLong unreservedBytes =
         new AtomicLong(-EnvelopeBuffer.BYTES_PER_OPERATION_BYTE * write.operations().data().length);
     try (EnvelopeBuffer buffer = new EnvelopeBuffer(overflow)) {
+      RunCommit commit = new RunCommit(lastTid + 1, lastTid, format, () -> nextOid++, buffer);
+      commit.createdSlotCount = otherMapsSlotCount;
       evaluator
-          .applyWrite(ROOT_OID, write, lastTid + 1, lastTid, () -> nextOid++, buffer)
+          .applyWrite(commit, ROOT_OID, write)
           .visitObjects(
-              (oid, buffered, _) -> {
-                byte[] envelope = buffered == null ? null : buffered.readBytes();
-                // Only an envelope on the heap is the same array at each read.
-                if (buffered != null && buffered.readBytes() == envelope) {
-                  unreservedBytes.addAndGet(envelope.length);
+              new RunChanges.Visitor() {
+                @Override
+                public void visitObject(
+                    long oid, EnvelopeBuffer.BufferedEnvelope buffered, boolean created) {
+                  byte[] envelope = buffered.readBytes();
+                  // Only an envelope on the heap is the same array at each read.
+                  if (buffered.readBytes() == envelope) {
+                    unreservedBytes.addAndGet(envelope.length);
+                  }
+                  addVersion(oid, envelope);
                 }
-                versions.add(WholeVersion.fromEnvelope(oid, envelope));
-                assertThat(
-                        checksums.put(oid, envelope == null ? 0 : Envelope.getChecksum(envelope)))
-                    .isNull();
-                writtenBytes += envelope == null ? 0 : envelope.length;
+
+                @Override
+                public void visitRange(
+                    long firstOid,
+                    int count,
+                    LongFunction<byte @Nullable []> envelopeSource,
+                    boolean created) {
+                  LongStream.range(firstOid, firstOid + count)
+                      .forEach(oid -> addVersion(oid, envelopeSource.apply(oid)));
+                }
+
+                private void addVersion(long oid, byte @Nullable [] envelope) {
+                  versions.add(WholeVersion.fromEnvelope(oid, envelope));
+                  assertThat(
+                          checksums.put(oid, envelope == null ? 0 : Envelope.getChecksum(envelope)))
+                      .isNull();
+                  writtenBytes += envelope == null ? 0 : envelope.length;
+                }
               });
     }
     maxUnreservedBytes = Math.max(maxUnreservedBytes, unreservedBytes.get());

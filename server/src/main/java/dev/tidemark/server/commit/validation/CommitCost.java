@@ -5,8 +5,11 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.EntryCodec;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.run.EnvelopeBuffer;
+import dev.tidemark.storage.run.RunEstimate;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
@@ -21,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes on the primary, which holds both the vote and the logged commit
  * @param diskBytes in the log, the store and the change log
  * @param leafBytes the stored leaves that it changes or clears, which bound the duration of apply
+ * @param spillableBytes the part of {@code heapBytes} that apply can keep in a file
+ * @param mergeDiskBytes what merges of runs may write besides. The commits on one map share it
  */
-public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
+public record CommitCost(
+    long heapBytes, long diskBytes, long leafBytes, long spillableBytes, long mergeDiskBytes) {
   /** A commit's bytes are written to the log and to the store. */
   private static final int COPY_COUNT = 2;
 
@@ -119,6 +125,8 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     return new CommitCost(
         requestHeapBytes,
         COPY_COUNT * loggedBytes + (long) RECORD_HEADER_DISK_BYTES * vote.writes().size(),
+        0,
+        0,
         0);
   }
 
@@ -145,7 +153,8 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
   }
 
   /** Adds a generous bound on the nodes of {@code maps}. Returns null if one is cleared. */
-  public @Nullable CommitCost addNodeBound(List<MapFootprint> maps) {
+  public @Nullable CommitCost addNodeBound(List<MapFootprint> maps, int formatLevel) {
+    RunEstimate runs = new RunEstimate(FormatLevels.getRunFormat(formatLevel));
     long nodeHeapBytes = 0;
     long nodeDiskBytes = 0;
     for (MapFootprint map : maps) {
@@ -154,6 +163,7 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
         return null;
       }
       if (map.isRunMap()) {
+        runs.addBound(write);
         nodeHeapBytes += RUN_BYTES_PER_OPERATION_BYTE * write.operations().data().length;
         nodeDiskBytes += RUN_BYTES_PER_OPERATION_BYTE * write.operations().data().length;
         continue;
@@ -163,12 +173,20 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
       nodeHeapBytes += count * Math.max(pathBytes, MIN_BYTES_PER_OPERATION);
       nodeDiskBytes += count * pathBytes;
     }
-    return new CommitCost(heapBytes + nodeHeapBytes, diskBytes + nodeDiskBytes, leafBytes);
+    return new CommitCost(heapBytes + nodeHeapBytes, diskBytes + nodeDiskBytes, leafBytes, 0, 0)
+        .addRuns(runs);
   }
 
-  /** Adds the nodes that {@code maps} write, for which it reads {@code store} at {@code tid}. */
-  CommitCost addNodes(List<MapFootprint> maps, NodeCachingStore store, long tid) {
+  /** Returns the cost if apply keeps in a file all that it can. */
+  public CommitCost withoutSpillableBytes() {
+    return new CommitCost(heapBytes - spillableBytes, diskBytes, leafBytes, 0, mergeDiskBytes);
+  }
+
+  /** Adds the nodes that {@code maps} write, for which it reads {@code store} at {@code state}. */
+  CommitCost addNodes(List<MapFootprint> maps, NodeCachingStore store, ReplicatedState state) {
+    long tid = state.getLastTid();
     NodeSource nodes = store.viewNodes(tid);
+    RunEstimate runs = new RunEstimate(FormatLevels.getRunFormat(state.getFormatLevel()));
     long runBytes = 0;
     long deletedCount = 0;
     UpdateEstimate estimate = new UpdateEstimate();
@@ -176,6 +194,7 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     for (MapFootprint map : maps) {
       if (map.isRunMap() || store.getRuns().isRunMap(map.rootOid())) {
         runBytes += RUN_BYTES_PER_OPERATION_BYTE * map.write().operations().data().length;
+        runs.addWrite(store.getRuns(), map.rootOid(), tid, map.write());
         deletedCount += store.getRuns().countDeletedObjects(map.rootOid(), tid, map.write());
         continue;
       }
@@ -185,16 +204,28 @@ public record CommitCost(long heapBytes, long diskBytes, long leafBytes) {
     deletedCount += estimate.getDeletedNodeCount();
     long nodeCount = estimate.getWrittenNodeCount() + deletedCount;
     return new CommitCost(
-        heapBytes
-            + runBytes
-            + estimate.getRewrittenBytes()
-            + estimate.getMaxUnsplitBytes()
-            + NODE_HEAP_BYTES * nodeCount,
-        // A node's envelope repeats its entries' references, which may be nearly all of them.
-        diskBytes
-            + runBytes
-            + 2 * (estimate.getRewrittenBytes() + operationBytes)
-            + NODE_DISK_BYTES * nodeCount,
-        leafBytes + estimate.getStoredLeafBytes() + CLEARED_LEAF_BYTES * deletedCount);
+            heapBytes
+                + runBytes
+                + estimate.getRewrittenBytes()
+                + estimate.getMaxUnsplitBytes()
+                + NODE_HEAP_BYTES * nodeCount,
+            // A node's envelope repeats its entries' references, which may be nearly all of them.
+            diskBytes
+                + runBytes
+                + 2 * (estimate.getRewrittenBytes() + operationBytes)
+                + NODE_DISK_BYTES * nodeCount,
+            leafBytes + estimate.getStoredLeafBytes() + CLEARED_LEAF_BYTES * deletedCount,
+            estimate.getRewrittenBytes(),
+            0)
+        .addRuns(runs);
+  }
+
+  private CommitCost addRuns(RunEstimate runs) {
+    return new CommitCost(
+        heapBytes + NODE_HEAP_BYTES * runs.getObjectCount(),
+        diskBytes,
+        leafBytes + CLEARED_LEAF_BYTES * runs.getTickObjectCount(),
+        spillableBytes,
+        mergeDiskBytes + runs.getMergeDiskBytes() + NODE_DISK_BYTES * runs.getObjectCount());
   }
 }

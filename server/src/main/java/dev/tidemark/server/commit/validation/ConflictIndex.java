@@ -2,11 +2,16 @@ package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.concurrent.SerialExecutor;
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.PrimaryReply;
+import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.server.commit.lock.LockTable;
 import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.tree.MalformedTreeException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -150,6 +155,35 @@ public final class ConflictIndex {
                         ? CompletableFuture.supplyAsync(
                             () -> computation.apply(ReplacedVersions.UNLIMITED), largeReadExecutor)
                         : CompletableFuture.failedFuture(failure));
+    deliverVerdict(result, verdict);
+  }
+
+  /**
+   * Adds the nodes of a granted vote's maps, as they are now, to {@code requestCost}. Calls {@code
+   * verdict} on the commit scheduler.
+   */
+  public void recountNodes(Footprint footprint, CommitCost requestCost, Consumer<Verdict> verdict) {
+    deliverVerdict(
+        CompletableFuture.supplyAsync(
+            () -> countNodes(footprint, requestCost), context.loadExecutor()),
+        verdict);
+  }
+
+  private Verdict countNodes(Footprint footprint, CommitCost requestCost) {
+    while (true) {
+      ReplicatedState state = context.state().get();
+      try {
+        return new Verdict(null, requestCost.addNodes(footprint.maps(), context.store(), state));
+      } catch (MalformedTreeException | DamagedRecordException e) {
+        // The reads are arbitrary if the horizon has passed their TID.
+        if (context.state().get().findSnapshotError(state.getLastTid()) == null) {
+          return new Verdict(new Refused(ErrorCode.DAMAGED_RECORD, e.toString()), requestCost);
+        }
+      }
+    }
+  }
+
+  private void deliverVerdict(CompletableFuture<Verdict> result, Consumer<Verdict> verdict) {
     // A failed read is rethrown on the commit scheduler, which stops the server.
     var _ =
         result.whenComplete(

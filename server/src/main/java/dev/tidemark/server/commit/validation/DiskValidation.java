@@ -78,7 +78,7 @@ final class DiskValidation {
         rejection = findDanglingReference(versions);
       }
       if (rejection == null && countsNodes) {
-        cost = cost.addNodes(footprint.maps(), store, context.state().get().getLastTid());
+        cost = cost.addNodes(footprint.maps(), store, context.state().get());
       }
     } catch (MalformedTreeException e) {
       rejection = new Refused(ErrorCode.DAMAGED_RECORD, e.toString());
