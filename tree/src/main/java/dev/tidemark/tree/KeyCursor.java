@@ -54,4 +54,7 @@ public interface KeyCursor {
 
   /** Returns the work so far, as a number of leaves read. */
   int getLeafCount();
+
+  /** Returns the heap that it keeps reachable, without what its {@link QueryMemory} shares. */
+  long computeHeldBytes();
 }

@@ -32,7 +32,7 @@ public sealed interface MapQuery {
   }
 
   /** Returns the page of the map {@code rootOid}, or of those that its terms name. */
-  default TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
+  default TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid, QueryMemory memory) {
     return readPage(mapsByRootOid.apply(rootOid));
   }
 
@@ -133,12 +133,13 @@ public sealed interface MapQuery {
 
     @Override
     public TreeNode readPage(MapView map) {
-      return SelectionPage.computePage(this, _ -> map);
+      return SelectionPage.computePage(this, _ -> map, QueryMemory.createUnlimited());
     }
 
     @Override
-    public TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
-      return SelectionPage.computePage(this, mapsByRootOid);
+    public TreeNode readPage(
+        long rootOid, LongFunction<MapView> mapsByRootOid, QueryMemory memory) {
+      return SelectionPage.computePage(this, mapsByRootOid, memory);
     }
 
     @Override
@@ -158,11 +159,12 @@ public sealed interface MapQuery {
 
     @Override
     public TreeNode readPage(MapView map) {
-      return readPage(term.rootOid(), _ -> map);
+      return readPage(term.rootOid(), _ -> map, QueryMemory.createUnlimited());
     }
 
     @Override
-    public TreeNode readPage(long rootOid, LongFunction<MapView> mapsByRootOid) {
+    public TreeNode readPage(
+        long rootOid, LongFunction<MapView> mapsByRootOid, QueryMemory memory) {
       MapView map = term.openView(mapsByRootOid);
       PageBuilder page =
           new PageBuilder(range.interval, range.descending, range.maxEntries, 2 * MAX_PREFIX_COUNT);

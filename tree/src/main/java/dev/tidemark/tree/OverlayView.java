@@ -100,6 +100,11 @@ record OverlayView(MapView stored, KeyOperations operations) implements MapView 
       return storedKeys.getLeafCount();
     }
 
+    @Override
+    public long computeHeldBytes() {
+      return storedKeys.computeHeldBytes();
+    }
+
     private int getOperationIndex() {
       return descending ? end - 1 : start;
     }

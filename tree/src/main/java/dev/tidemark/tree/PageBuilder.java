@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the page of a {@link MapQuery}, and decides where it ends. */
 final class PageBuilder {
-  private static final int MAX_PAGE_BYTES = 64 << 10;
+  static final int MAX_PAGE_BYTES = 64 << 10;
 
   /** Bounds the work of a query that matches few of the keys that it compares. */
   private static final int MAX_READ_LEAVES = 256;

@@ -41,7 +41,8 @@ final class SelectionPage {
 
   private SelectionPage() {}
 
-  static TreeNode computePage(Selection selection, LongFunction<MapView> mapsByRootOid) {
+  static TreeNode computePage(
+      Selection selection, LongFunction<MapView> mapsByRootOid, QueryMemory memory) {
     Range range = selection.suffixes();
     List<TreeEntry> splits = new ArrayList<>(0);
     List<QueryTerm> terms = selection.terms();
@@ -56,16 +57,17 @@ final class SelectionPage {
       MapView map = term.openView(mapsByRootOid);
       switch (term.prefixes()) {
         case Listed(List<byte[]> prefixes) ->
-            unions.add(new UnionCursor(map, prefixes, KeyInterval.ALL, range));
+            unions.add(new UnionCursor(map, prefixes, KeyInterval.ALL, range, memory));
         case Bounded bounded -> {
           int maxCount = (int) (MapQuery.MAX_PREFIX_COUNT / boundedCount);
-          List<byte[]> prefixes = listPrefixes(map, bounded, range.descending(), maxCount + 1);
+          List<byte[]> prefixes =
+              listPrefixes(map, bounded, range.descending(), maxCount + 1, memory);
           if (prefixes.size() > maxCount) {
             byte[] next = prefixes.removeLast();
             splits.add(encodeSplit(unions.size(), range.descending() ? prefixes.getLast() : next));
           }
           List<byte[]> ascending = range.descending() ? prefixes.reversed() : prefixes;
-          unions.add(new UnionCursor(map, ascending, bounded.keys(), range));
+          unions.add(new UnionCursor(map, ascending, bounded.keys(), range, memory));
         }
       }
     }
@@ -157,11 +159,12 @@ final class SelectionPage {
 
   /** Returns the first prefixes. Those of removed keys count, since a union ignores them. */
   private static List<byte[]> listPrefixes(
-      MapView map, Bounded bounded, boolean descending, int maxCount) {
+      MapView map, Bounded bounded, boolean descending, int maxCount, QueryMemory memory) {
     List<byte[]> prefixes = new ArrayList<>();
     KeyCursor cursor = map.openCursor(bounded.keys(), descending);
     for (byte[] key; prefixes.size() < maxCount && (key = cursor.peekKey()) != null; ) {
       prefixes.add(bounded.getPrefix(key));
+      memory.reserveBytes(prefixes.getLast().length);
       if (!cursor.skipPrefix(prefixes.getLast(), descending)) {
         break;
       }

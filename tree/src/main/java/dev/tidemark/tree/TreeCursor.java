@@ -83,6 +83,11 @@ public final class TreeCursor implements EntryCursor, KeyCursor {
     return leafCount;
   }
 
+  @Override
+  public long computeHeldBytes() {
+    return leaf.getSizeBytes() + (long) Integer.BYTES * leaf.getEntryCount();
+  }
+
   /** Returns the leaf whose range contains {@code key}. */
   static TreeNode findLeaf(NodeSource source, long rootOid, byte[] key) {
     TreeCursor cursor = new TreeCursor(source, rootOid, KeyInterval.ALL, false);

@@ -26,6 +26,8 @@ final class UnionScan {
   /** The suffixes for which {@link #entriesBySuffix} is complete. It only shrinks. */
   private KeyInterval coveredSuffixes;
 
+  private int entryBytes;
+
   UnionScan(MapView map, Bounded prefixes, Range suffixes, int maxReadLeaves) {
     this.prefixes = prefixes;
     this.maxReadLeaves = maxReadLeaves;
@@ -90,18 +92,30 @@ final class UnionScan {
     if (entry == null) {
       return;
     }
-    entriesBySuffix.merge(suffix, entry, (earlier, later) -> descending ? later : earlier);
-    if (entriesBySuffix.size() > maxEntries) {
-      entriesBySuffix.pollLastEntry();
+    if (descending || !entriesBySuffix.containsKey(suffix)) {
+      TreeEntry replaced = entriesBySuffix.put(suffix, entry);
+      entryBytes += entry.getSizeBytes() - (replaced == null ? 0 : replaced.getSizeBytes());
     }
-    if (entriesBySuffix.size() == maxEntries) {
+    // The page ends with the entry that fills it.
+    while (entriesBySuffix.size() > maxEntries
+        || entryBytes - entriesBySuffix.lastEntry().getValue().getSizeBytes()
+            >= PageBuilder.MAX_PAGE_BYTES) {
+      removeLastEntry();
+    }
+    if (entriesBySuffix.size() == maxEntries || entryBytes >= PageBuilder.MAX_PAGE_BYTES) {
       coveredSuffixes = coveredSuffixes.getPartThrough(entriesBySuffix.lastKey(), descending);
     }
   }
 
   private void narrowThrough(byte[] lastSuffix) {
     coveredSuffixes = coveredSuffixes.getPartThrough(lastSuffix, descending);
-    entriesBySuffix.tailMap(lastSuffix, false).clear();
+    while (entriesBySuffix.higherKey(lastSuffix) != null) {
+      removeLastEntry();
+    }
+  }
+
+  private void removeLastEntry() {
+    entryBytes -= entriesBySuffix.pollLastEntry().getValue().getSizeBytes();
   }
 
   private boolean isAtLeafLimit() {

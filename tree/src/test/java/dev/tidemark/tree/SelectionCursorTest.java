@@ -61,6 +61,7 @@ class SelectionCursorTest {
 
   private final List<TestMap> maps = List.of(new TestMap(), new TestMap());
   private int pageSize = 10;
+  private long maxCursorBytes = Long.MAX_VALUE;
   private int requestCount;
   private int leafReadCount;
 
@@ -75,7 +76,13 @@ class SelectionCursorTest {
           byte[] request =
               MapRead.encodeAll(List.of(new MapRead(0, query, MapRead.PAGE, DependentReads.NONE)));
           assertThat(request.length).isLessThan(80 << 10);
-          return MapRead.decodeAll(request).getFirst().query().readPage(0, oid -> viewMap(oid));
+          return MapRead.decodeAll(request)
+              .getFirst()
+              .query()
+              .readPage(
+                  0,
+                  oid -> viewMap(oid),
+                  new QueryMemory(maxCursorBytes, Long.MAX_VALUE, Long.MAX_VALUE));
         }
 
         @Override
@@ -110,7 +117,11 @@ class SelectionCursorTest {
           Stream.generate(() -> createTerm(random, wordCount)).limit(1 + trial % 3).toList();
       int low = random.nextBoolean() ? 0 : random.nextInt(documentCount);
       int high = random.nextBoolean() ? documentCount : random.nextInt(documentCount);
-      assertSelection(terms, low, high, random.nextBoolean());
+      boolean descending = random.nextBoolean();
+      for (long cursorBytes : new long[] {trial % 2 * 4L * NODE_BYTES, Long.MAX_VALUE}) {
+        maxCursorBytes = cursorBytes;
+        assertSelection(terms, low, high, descending);
+      }
       Posting first = new Posting(random.nextInt(1 + wordCount / 4), low);
       assertFirstEntries(terms.getFirst(), first, random.nextBoolean());
     }

@@ -31,6 +31,7 @@ import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
+import dev.tidemark.tree.QueryMemory;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.io.IOException;
@@ -220,7 +221,8 @@ public final class ApplyBenchmark {
 
   private static MapView viewMap(NodeCachingStore nodes, boolean blocking) {
     long tid = nodes.getLastTid();
-    MapView runs = nodes.getRuns().findMap(ROOT_OID, tid, blocking, () -> {});
+    MapView runs =
+        nodes.getRuns().findMap(ROOT_OID, tid, blocking, () -> {}, QueryMemory.createUnlimited());
     return runs != null
         ? runs
         : MapView.viewTree(

@@ -417,6 +417,7 @@ final class Votes {
       boolean countsNodes =
           !footprint.maps().isEmpty()
               && (bound == null
+                  || context.limits().exceedsLeafLimit(bound)
                   || !resources.hasRoomForBound(bound)
                   || !admission.tryReserveNodeBound(bound.heapBytes() - requestCost.heapBytes()));
       conflictIndex.validate(

@@ -23,8 +23,11 @@ import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeEnvelopes;
 import dev.tidemark.tree.NodeSource;
+import dev.tidemark.tree.QueryMemory;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.UncheckedIOException;
@@ -36,6 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,9 +129,13 @@ final class FetchTask implements ReadTask {
 
   /** Returns null unless the objects form a tree. Until a handover, clients may write any bytes. */
   private @Nullable TreeNode readPage(MapRead read, Reply reply) {
+    QueryMemory memory = reply.source.createQueryMemory();
+    Long2ObjectMap<MapView> viewsByRootOid = new Long2ObjectArrayMap<>();
+    LongFunction<MapView> opener = rootOid -> openMap(rootOid, read.maxNodeLevel(), reply, memory);
     try {
       return read.query()
-          .readPage(read.rootOid(), rootOid -> openMap(rootOid, read.maxNodeLevel(), reply));
+          .readPage(
+              read.rootOid(), rootOid -> viewsByRootOid.computeIfAbsent(rootOid, opener), memory);
     } catch (MalformedTreeException
         | BufferUnderflowException
         | IllegalArgumentException
@@ -137,8 +145,8 @@ final class FetchTask implements ReadTask {
   }
 
   /** Returns a view that adds the nodes that it reads, up to {@code maxNodeLevel}, to the reply. */
-  private MapView openMap(long rootOid, int maxNodeLevel, Reply reply) {
-    MapView runs = findRunMap(rootOid, reply);
+  private MapView openMap(long rootOid, int maxNodeLevel, Reply reply, QueryMemory memory) {
+    MapView runs = findRunMap(rootOid, reply, memory);
     if (runs != null) {
       return runs;
     }
@@ -165,7 +173,7 @@ final class FetchTask implements ReadTask {
         rootOid);
   }
 
-  private @Nullable MapView findRunMap(long rootOid, Reply reply) {
+  private @Nullable MapView findRunMap(long rootOid, Reply reply, QueryMemory memory) {
     NodeCachingStore store = context.environment().store();
     boolean blocking = reply.source.isBlocking();
     if (rootOid < 0
@@ -182,7 +190,8 @@ final class FetchTask implements ReadTask {
             () -> {
               reply.source.checkDeadline();
               reply.readNodeCount++;
-            });
+            },
+            memory);
   }
 
   private boolean isTooLargeForNode(long oid) {

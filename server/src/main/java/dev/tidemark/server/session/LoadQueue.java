@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.Units;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
@@ -16,11 +17,13 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreStoppedException;
 import dev.tidemark.transport.Connection;
+import dev.tidemark.tree.QueryMemory;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -283,29 +286,53 @@ final class LoadQueue {
     }
     diskReadCount += DISK_READS_PER_TASK;
     context.counters().diskLoads.increment();
-    reads
-        .objects()
+    submitTask(request, task, /* isLarge= */ false);
+  }
+
+  private void submitTask(Request request, ReadTask task, boolean isLarge) {
+    (isLarge ? reads.largeQueries() : reads.objects())
         .submitRead(
             MAX_TASK_REPLY_BYTES,
-            () -> runBlocking(task, request.snapshotTid),
-            result -> completeTask(request, result));
+            () -> runBlocking(task, request.snapshotTid, isLarge),
+            reply -> {
+              if (reply.isEmpty() && !isLarge) {
+                submitTask(request, task, /* isLarge= */ true);
+              } else {
+                completeTask(request, reply.orElseGet(this::createMemoryRefusal));
+              }
+            });
+  }
+
+  private Refused createMemoryRefusal() {
+    long heapBytes = context.settings().heapBytes();
+    return new Refused(
+        ErrorCode.INVALID_REQUEST,
+        "The query needs more than %s of memory, an eighth of the server's heap. Query fewer indexes at once, or start the servers with a larger -Xmx"
+            .formatted(Units.formatBytes(VersionSource.computeLargeQueryBytes(heapBytes))));
   }
 
   private @Nullable Message runIfResident(ReadTask task) {
     try {
-      return task.run(new VersionSource(store, connection.getScheduler()));
+      return task.run(
+          new VersionSource(
+              store, connection.getScheduler(), context.settings().heapBytes(), false));
     } catch (VersionSource.BlockingRequiredException
+        | QueryMemory.LimitExceededException
         | DamagedRecordException
         | UncheckedIOException _) {
       return null; // The blocking run repairs or reports damage.
     }
   }
 
-  private Message runBlocking(ReadTask task, long snapshotTid) {
+  /** Returns no reply if the task exceeds its working memory. */
+  private Optional<Message> runBlocking(ReadTask task, long snapshotTid, boolean isLarge) {
+    VersionSource source = new VersionSource(store, null, context.settings().heapBytes(), isLarge);
     try {
-      return Objects.requireNonNull(task.run(new VersionSource(store, null)));
+      return Optional.of(Objects.requireNonNull(task.run(source)));
+    } catch (QueryMemory.LimitExceededException _) {
+      return Optional.empty();
     } catch (DamagedRecordException | UncheckedIOException e) {
-      return reportDamage("an object", snapshotTid, e);
+      return Optional.of(reportDamage("an object", snapshotTid, e));
     }
   }
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read request with one reply of at most about 300 KiB. {@link LoadQueue} runs it on the event
- * loop, and again from the start on a load thread if it needs the disk or takes long. So it must
+ * loop, and again from the start on a load thread if it needs the disk, time or memory. So it must
  * have no side effect. The queue checks the horizon afterwards, and reports a damaged record.
  */
 @FunctionalInterface

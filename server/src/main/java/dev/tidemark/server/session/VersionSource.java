@@ -2,7 +2,9 @@ package dev.tidemark.server.session;
 
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.storage.StoreReader;
+import dev.tidemark.tree.QueryMemory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +22,42 @@ final class VersionSource {
   /** A repeated run wastes this much, and a longer one delays the loop's other clients. */
   private static final long MAX_EVENT_LOOP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** So 32 load threads hold at most a 16th of the heap, and fewer run on a heap below 1 GiB. */
+  private static final int HEAP_BYTES_PER_QUERY_BYTE = 1024;
+
+  private static final long MIN_QUERY_BYTES = 1 << 20;
+  private static final int HEAP_BYTES_PER_LARGE_QUERY_BYTE = 8;
+
   private final StoreReader store;
+  private final long heapBytes;
+  private final boolean isLarge;
   private final @Nullable Scheduler eventLoop;
   private final long startNanos;
 
-  /** {@code eventLoop} is null on a load thread. */
-  VersionSource(StoreReader store, @Nullable Scheduler eventLoop) {
+  /**
+   * Creates the source of one run.
+   *
+   * @param eventLoop null on a load thread
+   * @param isLarge whether the run is in {@link ReadQueues#largeQueries}
+   */
+  VersionSource(StoreReader store, @Nullable Scheduler eventLoop, long heapBytes, boolean isLarge) {
+    this.heapBytes = heapBytes;
+    this.isLarge = isLarge;
     this.store = store;
     this.eventLoop = eventLoop;
     this.startNanos = eventLoop == null ? 0 : eventLoop.getNanos();
+  }
+
+  static long computeLargeQueryBytes(long heapBytes) {
+    return Math.max(MIN_QUERY_BYTES, heapBytes / HEAP_BYTES_PER_LARGE_QUERY_BYTE);
+  }
+
+  /** Returns the limits of one page's evaluation. */
+  QueryMemory createQueryMemory() {
+    long queryBytes = Math.max(MIN_QUERY_BYTES, heapBytes / HEAP_BYTES_PER_QUERY_BYTE);
+    return isLarge
+        ? new QueryMemory(queryBytes, computeLargeQueryBytes(heapBytes), Long.MAX_VALUE)
+        : new QueryMemory(queryBytes, queryBytes, queryBytes);
   }
 
   /** Returns whether this run may wait for the disk. */

@@ -123,6 +123,11 @@ final class RunCursor implements KeyCursor {
     return Math.toIntExact(leafCount + visitedKeyCount / KEYS_PER_LEAF);
   }
 
+  @Override
+  public long computeHeldBytes() {
+    return unopened.computeHeldBytes();
+  }
+
   private byte @Nullable [] getEnd(KeyInterval keys) {
     return descending ? keys.lowKey() : keys.highKey();
   }

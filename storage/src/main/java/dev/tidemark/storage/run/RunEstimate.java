@@ -30,15 +30,14 @@ public final class RunEstimate {
   public void addBound(MapWrite write) {
     RunLimits limits = RunLimits.fromNodeBytes(write.maxNodeBytes());
     long pendingTickCount = continuesMap(write) ? PENDING_TICK_COUNT : 0;
-    long tickCount = addOperations(write, limits) + pendingTickCount;
-    objectCount += pendingTickCount * computeTickObjectCount(limits);
+    long tickCount = addOperations(write, limits, RunLimits.MAX_MERGES_PER_TICK) + pendingTickCount;
+    objectCount += pendingTickCount * computeTickObjectCount(limits, RunLimits.MAX_MERGES_PER_TICK);
     mergeBytes += tickCount * RunLimits.MAX_MERGES_PER_TICK * limits.bufferBytes();
   }
 
   /** Adds the pending work of the map {@code rootOid} at {@code tid}. It may wait for the disk. */
   public void addWrite(RunStore runs, long rootOid, long tid, MapWrite write) {
     RunLimits limits = RunLimits.fromNodeBytes(write.maxNodeBytes());
-    long tickCount = addOperations(write, limits);
     int levelCount = 2;
     if (continuesMap(write)) {
       RunReader reader = new RunReader(runs, rootOid, tid, RunReader.Mode.BLOCKING);
@@ -58,6 +57,10 @@ public final class RunEstimate {
             limits);
       }
     }
+    // A table is a quarter of a buffer, so a level fills a node in four ticks, or in two by its
+    // runs.
+    long tickCount =
+        addOperations(write, limits, Math.min(levelCount / 2, RunLimits.MAX_MERGES_PER_TICK));
     mergeBytes += tickCount * limits.getTableBytes() * levelCount;
   }
 
@@ -87,14 +90,14 @@ public final class RunEstimate {
   }
 
   /** Returns the number of tables that the operations fill. */
-  private long addOperations(MapWrite write, RunLimits limits) {
+  private long addOperations(MapWrite write, RunLimits limits, int mergesPerTick) {
     int operationBytes = write.operations().data().length;
     long tickCount = operationBytes / limits.getTableBytes();
     int maxSlotCount = limits.computeSlotCount(Long.MAX_VALUE);
     int tableCount = RunLimits.FLUSH_DELAY_TICKS + 1;
     objectCount += write.isReadOnly() ? 0 : FIXED_OBJECT_COUNT;
     objectCount += operationBytes >= limits.getDirectBytes() ? (long) tableCount * maxSlotCount : 0;
-    tickObjectCount += tickCount * computeTickObjectCount(limits);
+    tickObjectCount += tickCount * computeTickObjectCount(limits, mergesPerTick);
     slotCount += Math.min(tickCount + (continuesMap(write) ? 1 : 0), tableCount) * maxSlotCount;
     return tickCount;
   }
@@ -107,10 +110,8 @@ public final class RunEstimate {
   /**
    * A flush, and merges of twice a buffer, each with a node, an index and a block for each child.
    */
-  private static long computeTickObjectCount(RunLimits limits) {
+  private static long computeTickObjectCount(RunLimits limits, int mergeCount) {
     long blockCount = limits.bufferBytes() / limits.blockBytes();
-    return blockCount / 2
-        + 2
-        + RunLimits.MAX_MERGES_PER_TICK * (2 * blockCount + 3L * limits.maxChildCount());
+    return blockCount / 2 + 2 + mergeCount * (2 * blockCount + 3L * limits.maxChildCount());
   }
 }

@@ -54,6 +54,12 @@ record RunIndex(long[] blockOids, byte[] keys, int[] keyBounds, TermFilter filte
     return payload.encodeEnvelope(blockOids, rootOid);
   }
 
+  long computeSizeBytes() {
+    return keys.length
+        + (long) Integer.BYTES * keyBounds.length
+        + (long) Long.BYTES * (blockOids.length + filter.words().length);
+  }
+
   boolean hasKeys(List<byte[]> boundaryKeys) {
     return boundaryKeys.size() == blockOids.length + 1
         && IntStream.range(0, boundaryKeys.size())

@@ -320,6 +320,6 @@ final class RunMapUpdate {
   }
 
   private RunReader createReader(RunReader.Mode mode) {
-    return new RunReader(runs, rootOid, previousTid, mode, changes.envelopes, () -> {});
+    return new RunReader(runs, rootOid, previousTid, mode, changes.envelopes, () -> {}, null);
   }
 }

@@ -2,10 +2,12 @@ package dev.tidemark.storage.run;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.run.EnvelopeBuffer.BufferedEnvelope;
+import dev.tidemark.tree.QueryMemory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,6 +27,9 @@ final class RunReader {
     MERGING
   }
 
+  /** Above the index of a full buffer of short keys. */
+  private static final int MAX_SMALL_BYTES = 128 << 10;
+
   private final RunStore runs;
   private final long rootOid;
   private final long tid;
@@ -34,6 +39,10 @@ final class RunReader {
   private final Map<Long, BufferedEnvelope> pendingEnvelopes;
 
   private final Runnable readListener;
+
+  /** Null unless this reader evaluates a query. */
+  private final @Nullable QueryMemory memory;
+
   private final Long2ObjectMap<Version> prefetchedVersions = new Long2ObjectOpenHashMap<>(0);
 
   /** {@code readListener} runs before each read of the store or of a block, and may throw. */
@@ -43,7 +52,9 @@ final class RunReader {
       long tid,
       Mode mode,
       Map<Long, BufferedEnvelope> pendingEnvelopes,
-      Runnable readListener) {
+      Runnable readListener,
+      @Nullable QueryMemory memory) {
+    this.memory = memory;
     this.runs = runs;
     this.rootOid = rootOid;
     this.tid = tid;
@@ -54,12 +65,12 @@ final class RunReader {
 
   /** Creates a reader of only stored versions, with no listener. */
   RunReader(RunStore runs, long rootOid, long tid, Mode mode) {
-    this(runs, rootOid, tid, mode, Map.of(), () -> {});
+    this(runs, rootOid, tid, mode, Map.of(), () -> {}, null);
   }
 
   /** Returns a reader for another thread, with the versions that this one has prefetched. */
   RunReader copyReader() {
-    RunReader copy = new RunReader(runs, rootOid, tid, mode, pendingEnvelopes, readListener);
+    RunReader copy = new RunReader(runs, rootOid, tid, mode, pendingEnvelopes, readListener, null);
     copy.prefetchedVersions.putAll(prefetchedVersions);
     return copy;
   }
@@ -105,7 +116,19 @@ final class RunReader {
   }
 
   RunIndex readIndex(Run run) {
-    return readObject(run.indexOid(), PayloadType.INDEX, RunIndex.class, mode != Mode.MERGING);
+    long oid = run.indexOid();
+    if (memory != null && memory.findSharedObject(oid) instanceof RunIndex shared) {
+      return shared;
+    }
+    RunIndex index = readObject(oid, PayloadType.INDEX, RunIndex.class, mode != Mode.MERGING);
+    if (memory != null) {
+      memory.offerSharedObject(oid, index, index.computeSizeBytes());
+    }
+    return index;
+  }
+
+  boolean isShared(Run run) {
+    return memory != null && memory.findSharedObject(run.indexOid()) != null;
   }
 
   RunBlock readBlock(long oid) {
@@ -137,10 +160,15 @@ final class RunReader {
           contents.recordUnusedSlot(index, version.startTid());
           break;
         }
+        long previousBytes = contents.getSizeBytes();
         contents.appendSlot(index, version.startTid(), slot.operations());
+        if (memory != null) {
+          // The view keeps the table, which the cache may evict.
+          memory.reserveBytes(contents.getSizeBytes() - previousBytes);
+        }
       }
     } finally {
-      if (index > firstIndex) {
+      if (contents.getSlotCount() > firstIndex) {
         prefetchedVersions.clear();
         runs.cache.updateTableSize(table);
       }
@@ -154,7 +182,9 @@ final class RunReader {
     }
     LongArrayList missingOids = new LongArrayList();
     for (long oid : oids) {
-      if (!pendingEnvelopes.containsKey(oid) && runs.cache.findObject(oid, tid) == null) {
+      if (!pendingEnvelopes.containsKey(oid)
+          && runs.cache.findObject(oid, tid) == null
+          && (memory == null || memory.findSharedObject(oid) == null)) {
         Version version = runs.store.loadIfResident(oid, tid);
         if (version == null) {
           missingOids.add(oid);
@@ -173,10 +203,12 @@ final class RunReader {
     }
   }
 
-  /** Only the read that needs an object reports that it is damaged. */
+  /** Only the read that needs an object reports that it is damaged, or too large for a query. */
   private @Nullable Version loadIfReadable(long oid) {
     try {
-      return runs.store.load(oid, tid);
+      return memory != null && runs.store.estimateLoadBytes(oid, tid) > MAX_SMALL_BYTES
+          ? null
+          : runs.store.load(oid, tid);
     } catch (DamagedRecordException _) {
       recordDamage(oid);
       return null;
@@ -209,7 +241,7 @@ final class RunReader {
     Version version = prefetchedVersions.remove(oid);
     try {
       if (version == null) {
-        version = isBlocking() ? runs.store.load(oid, tid) : runs.store.loadIfResident(oid, tid);
+        version = isBlocking() ? loadBlocking(oid) : runs.store.loadIfResident(oid, tid);
       }
     } catch (DamagedRecordException damage) {
       recordDamage(oid);
@@ -219,6 +251,17 @@ final class RunReader {
       throw new NotResidentException();
     }
     return version;
+  }
+
+  private Version loadBlocking(long oid) {
+    if (memory != null) {
+      long sizeBytes = runs.store.estimateLoadBytes(oid, tid);
+      // The estimate for a damaged record is the limit, and only its load repairs it.
+      if (sizeBytes > MAX_SMALL_BYTES && sizeBytes != Limits.MAX_OBJECT_BYTES) {
+        memory.addLargeLoad(sizeBytes);
+      }
+    }
+    return runs.store.load(oid, tid);
   }
 
   private void recordDamage(long oid) {

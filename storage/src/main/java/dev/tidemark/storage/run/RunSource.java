@@ -17,6 +17,9 @@ final class RunSource extends OperationSource {
   /** Contains those of all its keys. */
   SuffixRange suffixes = SuffixRange.ALL;
 
+  /** Whether the query counts the index once for all its cursors. */
+  boolean sharesIndex;
+
   private final RunReader reader;
   private final RunIndex index;
 
@@ -36,6 +39,13 @@ final class RunSource extends OperationSource {
     super(descending);
     this.reader = reader;
     this.index = index;
+  }
+
+  long computeHeldBytes() {
+    return (long) Integer.BYTES * fields.length
+        + block.data().length
+        + data.length
+        + (sharesIndex ? 0 : index.computeSizeBytes());
   }
 
   /** Adds the block that {@link #seek} would read for {@code bound}, if any. */

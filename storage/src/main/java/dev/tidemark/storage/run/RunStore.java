@@ -6,6 +6,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.QueryMemory;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,7 +85,7 @@ public final class RunStore {
    * @param readListener runs before each read, and may end the query by throwing
    */
   public @Nullable MapView findMap(
-      long rootOid, long tid, boolean blocking, Runnable readListener) {
+      long rootOid, long tid, boolean blocking, Runnable readListener, QueryMemory memory) {
     ObjectKind kind = store.getCurrentKind(rootOid);
     if (kind.isRoot() && kind != ObjectKind.RUN_ROOT) {
       return null;
@@ -96,7 +97,8 @@ public final class RunStore {
             tid,
             blocking ? RunReader.Mode.BLOCKING : RunReader.Mode.RESIDENT,
             Map.of(),
-            readListener);
+            readListener,
+            memory);
     ObjectKind rootKind = reader.findRootKind();
     if (rootKind == null) {
       return null;

@@ -20,6 +20,11 @@ final class UnopenedSources {
 
   private static final int FIRST_COLD_BATCH_SIZE = 4;
 
+  /** The objects of a cursor, and of each of its candidates and opened slots. */
+  private static final int CURSOR_BYTES = 1024;
+
+  private static final int SOURCE_BYTES = 96;
+
   private sealed interface Candidate {
     /** No key of the term has a higher {@linkplain SuffixRange#computeRank rank} in it. */
     long rank();
@@ -43,6 +48,7 @@ final class UnopenedSources {
       new PriorityQueue<>(32, (first, second) -> Long.compare(second.rank(), first.rank()));
   private final List<RunSource> openedRuns = new ArrayList<>();
   private int batchSize;
+  private int openedSlotCount;
 
   /** A run without one of these is not read. */
   private SuffixRange neededSuffixes = SuffixRange.ALL;
@@ -68,6 +74,7 @@ final class UnopenedSources {
         continue;
       }
       List<KeyOperations> slots = table.listSlots(reader.getTid());
+      openedSlotCount += slots.size();
       for (int index = 0; index < slots.size(); index++) {
         merged.addSource(
             new SlotSource(slots.get(index), descending),
@@ -75,6 +82,14 @@ final class UnopenedSources {
             bound);
       }
     }
+  }
+
+  long computeHeldBytes() {
+    long heldBytes = CURSOR_BYTES + (long) SOURCE_BYTES * (candidates.size() + openedSlotCount);
+    for (RunSource run : openedRuns) {
+      heldBytes += run.computeHeldBytes();
+    }
+    return heldBytes;
   }
 
   void addRuns(BufferNode node) {
@@ -175,6 +190,7 @@ final class UnopenedSources {
             table.openTerm(link, descending),
             computeSlotSequence(slots.tableIndex, TableContents.getSlotIndex(link)),
             bound);
+        openedSlotCount++;
         addSlots(slots.tableIndex, table.findOlderLink(link));
         return;
       }
@@ -202,6 +218,7 @@ final class UnopenedSources {
       if ((termLength == 0 || index.filter().mayContainTerm(termHash))
           && index.overlaps(interval)) {
         openedRuns.add(new RunSource(reader, index, descending));
+        openedRuns.getLast().sharesIndex = reader.isShared(unopened.run);
         openedRuns.getLast().suffixes = unopened.run.suffixes();
         openedRuns.getLast().sequence = computeSequence(unopened.level, unopened.index);
       }

@@ -19,6 +19,7 @@ import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.PageSource;
 import dev.tidemark.tree.PrefixSet;
+import dev.tidemark.tree.QueryMemory;
 import dev.tidemark.tree.SelectionCursor;
 import dev.tidemark.tree.TermSource;
 import dev.tidemark.tree.TreeEntry;
@@ -175,7 +176,12 @@ final class RunMapFixture {
   /** Unless the store is cold, half of the views do not block, and so open one run at a time. */
   MapView viewMap(long tid) {
     return Objects.requireNonNull(
-        runs.findMap(ROOT_OID, tid, isCold || viewCount++ % 2 == 0, () -> {}));
+        runs.findMap(
+            ROOT_OID,
+            tid,
+            isCold || viewCount++ % 2 == 0,
+            () -> {},
+            QueryMemory.createUnlimited()));
   }
 
   RunRoot readRoot() {

@@ -24,6 +24,7 @@ import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapQuery;
 import dev.tidemark.tree.MapView;
 import dev.tidemark.tree.MapWrite;
+import dev.tidemark.tree.QueryMemory;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.TreeNode;
 import java.nio.ByteBuffer;
@@ -342,7 +343,8 @@ final class RunMapTest {
   }
 
   private void readBothDirections() {
-    MapView view = map.runs.findMap(ROOT_OID, map.lastTid, true, () -> {});
+    MapView view =
+        map.runs.findMap(ROOT_OID, map.lastTid, true, () -> {}, QueryMemory.createUnlimited());
     if (view == null) {
       throw new MalformedTreeException("it is no run map");
     }
@@ -424,7 +426,9 @@ final class RunMapTest {
   }
 
   private List<Integer> findNewest(int word, int count) {
-    MapView view = Objects.requireNonNull(map.runs.findMap(ROOT_OID, map.lastTid, true, () -> {}));
+    MapView view =
+        Objects.requireNonNull(
+            map.runs.findMap(ROOT_OID, map.lastTid, true, () -> {}, QueryMemory.createUnlimited()));
     TreeNode page =
         new MapQuery.Range(KeyInterval.ofPrefix(createTerm(word)), true, count).readPage(view);
     return IntStream.range(0, page.getEntryCount())

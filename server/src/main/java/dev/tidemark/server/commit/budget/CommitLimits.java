@@ -77,13 +77,17 @@ public final class CommitLimits {
 
   /** Returns the permanent refusal of a commit that takes {@code cost}, or null. */
   public @Nullable Refused findRefusal(CommitCost cost) {
-    if (cost.leafBytes() > MAX_LEAF_BYTES) {
+    if (exceedsLeafLimit(cost)) {
       return new Refused(
           ErrorCode.INVALID_REQUEST,
           "The commit changes %s of leaves; the limit is %s. Use several commits"
               .formatted(Units.formatBytes(cost.leafBytes()), Units.formatBytes(MAX_LEAF_BYTES)));
     }
     return findHeapRefusal(cost.heapBytes());
+  }
+
+  public boolean exceedsLeafLimit(CommitCost cost) {
+    return cost.leafBytes() > MAX_LEAF_BYTES;
   }
 
   long getMaxIndexPageCount() {

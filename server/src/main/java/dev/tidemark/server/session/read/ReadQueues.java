@@ -11,18 +11,24 @@ import java.util.concurrent.Executor;
  * @param objects reads of the local store
  * @param changes reads of the local change log
  * @param peers reads that may wait for another server, of which two run at a time
+ * @param largeQueries queries that have exceeded their working memory, of which one runs at a time
  */
-public record ReadQueues(ReadQueue objects, ReadQueue changes, ReadQueue peers) {
+public record ReadQueues(
+    ReadQueue objects, ReadQueue changes, ReadQueue peers, ReadQueue largeQueries) {
   /** What a read of {@link #peers} declares. Its result may be larger. */
   public static final int PEER_READ_BYTES = 256 << 10;
 
   /** The handles of one connection. */
   public record Clients(
-      ReadQueue.Client objects, ReadQueue.Client changes, ReadQueue.Client peers) {
+      ReadQueue.Client objects,
+      ReadQueue.Client changes,
+      ReadQueue.Client peers,
+      ReadQueue.Client largeQueries) {
     public void close() {
       objects.close();
       changes.close();
       peers.close();
+      largeQueries.close();
     }
   }
 
@@ -32,15 +38,22 @@ public record ReadQueues(ReadQueue objects, ReadQueue changes, ReadQueue peers) 
     return new ReadQueues(
         new ReadQueue(loadExecutor, capacityBytes),
         new ReadQueue(catchUpExecutor, capacityBytes),
-        new ReadQueue(loadExecutor, 2L * PEER_READ_BYTES));
+        new ReadQueue(loadExecutor, 2L * PEER_READ_BYTES),
+        new ReadQueue(loadExecutor, 0));
   }
 
   public Clients openClients(Scheduler scheduler) {
     return new Clients(
-        objects.openClient(scheduler), changes.openClient(scheduler), peers.openClient(scheduler));
+        objects.openClient(scheduler),
+        changes.openClient(scheduler),
+        peers.openClient(scheduler),
+        largeQueries.openClient(scheduler));
   }
 
   public long getUsedBytes() {
-    return objects.getUsedBytes() + changes.getUsedBytes() + peers.getUsedBytes();
+    return objects.getUsedBytes()
+        + changes.getUsedBytes()
+        + peers.getUsedBytes()
+        + largeQueries.getUsedBytes();
   }
 }
