@@ -26,37 +26,41 @@ public record CommitFilter(
   public static final int MAX_KEY_BYTES = 8 << 10;
   private static final int MAX_NAME_CHARS = 1024;
 
+  /** Throws an {@link IllegalArgumentException} for a condition above its limit. */
+  public CommitFilter {
+    checkLength("label", label);
+    checkLength("writer", writer);
+    checkLength("clientName", clientName);
+    if (oids.length > MAX_OID_COUNT) {
+      throw new IllegalArgumentException(
+          "The filter has %s OIDs; the limit is %s".formatted(oids.length, MAX_OID_COUNT));
+    }
+    if (key != null && key.length > MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "The key has %s bytes; the limit is %s".formatted(key.length, MAX_KEY_BYTES));
+    }
+  }
+
   public CommitFilter withLabel(String newLabel) {
-    return new CommitFilter(
-        checkLength("label", newLabel), writer, clientName, oids, key, includesReferences);
+    return new CommitFilter(newLabel, writer, clientName, oids, key, includesReferences);
   }
 
   public CommitFilter withWriter(String newWriter) {
-    return new CommitFilter(
-        label, checkLength("writer", newWriter), clientName, oids, key, includesReferences);
+    return new CommitFilter(label, newWriter, clientName, oids, key, includesReferences);
   }
 
   public CommitFilter withClientName(String newClientName) {
-    return new CommitFilter(
-        label, writer, checkLength("clientName", newClientName), oids, key, includesReferences);
+    return new CommitFilter(label, writer, newClientName, oids, key, includesReferences);
   }
 
   /** Selects the commits that write one of up to {@link #MAX_OID_COUNT} objects or maps. */
   public CommitFilter withOids(long... newOids) {
-    if (newOids.length > MAX_OID_COUNT) {
-      throw new IllegalArgumentException(
-          "The filter has %s OIDs; the limit is %s".formatted(newOids.length, MAX_OID_COUNT));
-    }
     long[] checkedOids = LongStream.of(newOids).map(Limits::checkOid).toArray();
     return new CommitFilter(label, writer, clientName, checkedOids, null, includesReferences);
   }
 
   /** Selects the commits that write {@code newKey} of the map {@code rootOid}, or all its keys. */
   public CommitFilter withKey(long rootOid, byte[] newKey) {
-    if (newKey.length > MAX_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "The key has %s bytes; the limit is %s".formatted(newKey.length, MAX_KEY_BYTES));
-    }
     long[] rootOids = {Limits.checkOid(rootOid)};
     return new CommitFilter(label, writer, clientName, rootOids, newKey.clone(), false);
   }
@@ -66,11 +70,10 @@ public record CommitFilter(
     return new CommitFilter(label, writer, clientName, oids, key, true);
   }
 
-  private static String checkLength(String name, String value) {
-    if (value.length() > MAX_NAME_CHARS) {
+  private static void checkLength(String name, @Nullable String value) {
+    if (value != null && value.length() > MAX_NAME_CHARS) {
       throw new IllegalArgumentException(
           "%s has %s characters; the limit is %s".formatted(name, value.length(), MAX_NAME_CHARS));
     }
-    return value;
   }
 }

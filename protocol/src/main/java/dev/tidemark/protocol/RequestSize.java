@@ -4,6 +4,7 @@ import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a vote or reservation contains, as far as that is known without decoding its envelopes.
@@ -58,6 +59,11 @@ public record RequestSize(
       }
     }
 
+    /** Adds the write of a whole {@code envelope}, which is null for a delete. */
+    public void addEnvelope(byte @Nullable [] envelope) {
+      addWrite(envelope == null ? new byte[0] : envelope, envelope == null ? 0 : envelope.length);
+    }
+
     public RequestSize build() {
       return new RequestSize(
           writeCount, idCount, objectBytes, mapCount, mapBytes, maxExpandedBytes);
@@ -84,10 +90,7 @@ public record RequestSize(
     Builder builder = new Builder();
     builder.addIds(idCount);
     builder.addPayload(payloadBytes);
-    for (Write write : writes) {
-      byte[] envelope = write.envelope() == null ? new byte[0] : write.envelope();
-      builder.addWrite(envelope, envelope.length);
-    }
+    writes.forEach(write -> builder.addEnvelope(write.envelope()));
     return builder.build();
   }
 }

@@ -8,6 +8,8 @@ public interface LogListener {
   /**
    * Applies an entry that is durable on a quorum. Calls come in log order, one at a time, and may
    * block. Indexes have gaps where the log has entries of its own.
+   *
+   * @throws CopyRequiredException to get {@link #installSnapshot} instead of further entries
    */
   void apply(LogPosition position, byte[] entry);
 

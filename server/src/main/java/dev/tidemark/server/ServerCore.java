@@ -3,6 +3,7 @@ package dev.tidemark.server;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.replication.CopyRequiredException;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -67,6 +68,10 @@ import org.jspecify.annotations.Nullable;
 public final class ServerCore {
   private final ServerEnvironment environment;
   private final FormatGate formatGate;
+
+  /** It is no failure of the server, so it bypasses the guard. The apply thread owns it. */
+  private @Nullable CopyRequiredException declinedEntry;
+
   private final GuardedScheduler scheduler;
   private final ServerCounters counters = new ServerCounters();
   private final ConflictStatistics conflicts = new ConflictStatistics();
@@ -230,9 +235,23 @@ public final class ServerCore {
   /** See {@link LogListener#apply}. An exception goes to the failure handler. */
   public void apply(LogPosition position, byte[] entry) {
     Runnable application =
-        () -> maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry));
+        () -> {
+          try {
+            maintenance.onEntryApplied(entry.length, stateMachine.apply(position, entry));
+          } catch (CopyRequiredException e) {
+            declinedEntry = e;
+          }
+        };
     applyReporter.timeEntry(scheduler.guard(application));
+    if (declinedEntry != null) {
+      throw declinedEntry;
+    }
     prefetcher.onEntryApplied(position.index());
+  }
+
+  /** Call it before the first entry. {@code guard} may throw a {@link CopyRequiredException}. */
+  public void setCommitGuard(StateMachine.CommitGuard guard) {
+    stateMachine.setCommitGuard(guard);
   }
 
   /** See {@link LogListener#prefetchEntry}. */

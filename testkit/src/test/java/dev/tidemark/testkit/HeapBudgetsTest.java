@@ -8,17 +8,8 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Audit;
 import dev.tidemark.protocol.Message.AuditResult;
-import dev.tidemark.protocol.Message.Degraded;
-import dev.tidemark.protocol.Message.Hello;
-import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
-import dev.tidemark.protocol.Message.Welcome;
-import dev.tidemark.protocol.stream.FlowLimits;
-import dev.tidemark.protocol.stream.Multiplexer;
-import dev.tidemark.protocol.stream.WindowPool;
-import dev.tidemark.protocol.wire.BufferCache;
-import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
@@ -26,7 +17,6 @@ import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import dev.tidemark.transport.tls.TlsStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -34,10 +24,8 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -148,7 +136,7 @@ class HeapBudgetsTest {
     Future<?> updates;
     int connectionCount = 0;
     do {
-      updates = sendKeyUpdates(new Reader().socket);
+      updates = sendKeyUpdates((SSLSocket) new SocketSession(openReaderSocket()).socket);
     } while (!updates.isDone() && ++connectionCount < 3);
 
     assertThat(updates)
@@ -194,9 +182,9 @@ class HeapBudgetsTest {
   /** Sends {@code request} on {@code readerCount} connections, and maps their replies. */
   private <T> List<T> callConcurrently(
       int readerCount, Message request, Function<Message, T> mapper) throws IOException {
-    List<Reader> readers = new ArrayList<>();
+    List<SocketSession> readers = new ArrayList<>();
     for (int index = 0; index < readerCount; index++) {
-      readers.add(new Reader());
+      readers.add(new SocketSession(openReaderSocket()));
     }
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<T>> results =
@@ -260,57 +248,12 @@ class HeapBudgetsTest {
     return socket;
   }
 
-  /** A client session with the read role, on a blocking socket. */
-  private final class Reader {
-    final SSLSocket socket;
-    private final DataInputStream input;
-    private final FrameWriter writer = new FrameWriter(new BufferCache());
-    private final Queue<Message> messages = new ArrayDeque<>();
-    private final Multiplexer multiplexer =
-        new Multiplexer(
-            FlowLimits.OUTGOING,
-            WindowPool.createUnlimited(),
-            writer,
-            (_, message) -> messages.add(message),
-            Runnable::run,
-            System::nanoTime);
-
-    Reader() throws IOException {
-      Socket plain = openSocket();
-      socket =
-          (SSLSocket)
-              readerCredentials
-                  .createJdkContext()
-                  .getSocketFactory()
-                  .createSocket(plain, "127.0.0.1", plain.getPort(), true);
-      input = new DataInputStream(socket.getInputStream());
-      byte[] preamble = writer.takeBytes();
-      socket.getOutputStream().write(preamble);
-      assertThat(input.readNBytes(preamble.length)).isEqualTo(preamble);
-      multiplexer.send(0, new Hello("reader", null));
-      socket.getOutputStream().write(writer.takeBytes());
-      assertThat(readMessage()).isInstanceOf(Welcome.class);
-    }
-
-    Message call(Message request) throws IOException {
-      multiplexer.send(1, request);
-      socket.getOutputStream().write(writer.takeBytes());
-      return readMessage();
-    }
-
-    private Message readMessage() throws IOException {
-      while (true) {
-        int length = input.readInt();
-        ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(0, length);
-        input.readFully(frame.array(), Integer.BYTES, length);
-        multiplexer.receiveFrame(frame);
-        multiplexer.writeCredit();
-        socket.getOutputStream().write(writer.takeBytes());
-        Message message = messages.poll();
-        if (message != null && !(message instanceof KeepAlive || message instanceof Degraded)) {
-          return message;
-        }
-      }
-    }
+  private SSLSocket openReaderSocket() throws IOException {
+    Socket plain = openSocket();
+    return (SSLSocket)
+        readerCredentials
+            .createJdkContext()
+            .getSocketFactory()
+            .createSocket(plain, "127.0.0.1", plain.getPort(), true);
   }
 }

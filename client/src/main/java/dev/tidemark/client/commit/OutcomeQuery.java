@@ -34,6 +34,8 @@ public final class OutcomeQuery extends Operation<OptionalLong> implements Link.
       case Saved saved -> complete(OptionalLong.of(saved.tid()));
       case Refused refused when refused.code() == ErrorCode.NOT_SAVED ->
           complete(OptionalLong.empty());
+      case Refused refused when refused.code() == ErrorCode.PERMISSION_DENIED ->
+          failUnknown(refused.reason());
       case Refused refused -> restartAfterDelay(refused);
       case OutcomeUnknown _ -> failUnknown("it is older than the outcomes that the servers retain");
       default -> throw new ProtocolViolation(reply);

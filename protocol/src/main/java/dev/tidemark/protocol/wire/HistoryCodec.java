@@ -23,17 +23,21 @@ final class HistoryCodec {
   }
 
   static ListCommits decodeRequest(FieldReader in) {
-    return new ListCommits(
-        in.getLong(),
-        in.getLong(),
-        in.getInt(),
-        new CommitFilter(
-            getNullableString(in),
-            getNullableString(in),
-            getNullableString(in),
-            in.getLongs(CommitFilter.MAX_OID_COUNT),
-            in.getNullableBytes(),
-            in.getBoolean()));
+    try {
+      return new ListCommits(
+          in.getLong(),
+          in.getLong(),
+          in.getInt(),
+          new CommitFilter(
+              getNullableString(in),
+              getNullableString(in),
+              getNullableString(in),
+              in.getLongs(CommitFilter.MAX_OID_COUNT),
+              in.getNullableBytes(),
+              in.getBoolean()));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedFrameException(String.valueOf(e.getMessage()));
+    }
   }
 
   static void encodeReply(CommitList reply, FieldWriter out) {

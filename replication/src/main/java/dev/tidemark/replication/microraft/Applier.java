@@ -1,5 +1,6 @@
 package dev.tidemark.replication.microraft;
 
+import dev.tidemark.replication.CopyRequiredException;
 import dev.tidemark.replication.LogListener;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.replication.Member;
@@ -52,6 +53,9 @@ final class Applier {
 
   /** The log cannot supply the entries through this index, because the disk has damaged one. */
   private volatile long damagedIndex;
+
+  /** The listener has declined this entry. */
+  private volatile long declinedIndex;
 
   private volatile @Nullable CopyRequest copyRequest;
 
@@ -110,10 +114,12 @@ final class Applier {
   }
 
   /**
-   * Returns whether the next entry is purged or damaged, so that only a copy can advance the state.
+   * Returns whether the next entry is purged, damaged or declined, so that only a copy can advance
+   * the state.
    */
   boolean needsCopy() {
-    return appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex();
+    return appliedIndex < declinedIndex
+        || (appliedIndex < log.getTail().getBaseIndex() && appliedIndex < getMinCopyIndex());
   }
 
   /** Returns whether this server's log or the leader's cannot continue the state. */
@@ -123,7 +129,7 @@ final class Applier {
 
   /** Returns the lowest index from which the log can continue a state. */
   long getMinCopyIndex() {
-    return Math.max(log.getBaseIndex(), damagedIndex);
+    return Math.max(log.getBaseIndex(), Math.max(damagedIndex, declinedIndex));
   }
 
   /** Returns whether a copy must or may still replace the state. */
@@ -161,8 +167,11 @@ final class Applier {
     }
   }
 
-  /** Returns false if the next entry is purged or damaged. */
+  /** Returns false if the next entry is purged, damaged or declined. */
   private boolean applyBatch(long maxIndex) throws IOException {
+    if (appliedIndex < declinedIndex) {
+      return false;
+    }
     long nextIndex = appliedIndex + 1;
     Batch batch = log.getTail().getEntries(nextIndex, maxIndex, READ_BYTES);
     if (batch != null) {
@@ -183,12 +192,24 @@ final class Applier {
       if (stopped) {
         break;
       }
-      if (entry.kind() == Entry.Kind.COMMAND) {
-        listener.apply(new LogPosition(entry.term(), entry.index()), entry.payload());
+      if (entry.kind() == Entry.Kind.COMMAND && !tryApplyEntry(entry)) {
+        return false;
       }
       appliedIndex = entry.index();
     }
     return true;
+  }
+
+  private boolean tryApplyEntry(Entry entry) {
+    try {
+      listener.apply(new LogPosition(entry.term(), entry.index()), entry.payload());
+      return true;
+    } catch (CopyRequiredException e) {
+      LOG.warn(
+          "Copying the store instead of applying log entry {}: {}", entry.index(), e.getMessage());
+      declinedIndex = entry.index();
+      return false;
+    }
   }
 
   private void startCopy(CopyRequest request) {

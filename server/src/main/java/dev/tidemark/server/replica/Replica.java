@@ -115,6 +115,12 @@ public final class Replica implements AutoCloseable {
               node.failureHandler());
       core = new ServerCore(config.createServerSettings(), environment, checkpoint, formatGate);
       resources.add(() -> core.close().join());
+      core.setCommitGuard(
+          new ReplayGuard(
+              config.createServerSettings().heapBytes(),
+              tid ->
+                  node.fetchStatuses(node.listPeers(), OUTCOME_TIMEOUT).stream()
+                      .anyMatch(peer -> peer.lastTid() > tid)));
       core.start();
       jobThrottle = new JobThrottle(core.getCounters(), System::nanoTime);
       resources

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.replication.LogPosition;
 import dev.tidemark.storage.ChangeAppender;
 import dev.tidemark.storage.ChangeSet;
@@ -41,6 +42,15 @@ public final class StateMachine {
     void onEntryApplied(Entry entry, long[] results);
   }
 
+  /** Learns the size of a commit before apply allocates heap for it. */
+  public interface CommitGuard {
+    /**
+     * May be called several times for a commit, with growing sizes. After an exception, no further
+     * entry may be applied.
+     */
+    void checkCommit(RequestSize size, ReplicatedState state);
+  }
+
   private record Change(long tid, byte[] invalidation) {}
 
   private final StoreWriter store;
@@ -53,6 +63,7 @@ public final class StateMachine {
 
   private final List<Change> unpublishedChanges = new ArrayList<>();
   private LongFunction<List<Mutation>> proposedWritesSource = _ -> List.of();
+  private CommitGuard commitGuard = (_, _) -> {};
   private @Nullable WritesDecoder stagedWrites;
   private int entryWriteCount;
   private volatile ReplicatedState state;
@@ -97,6 +108,11 @@ public final class StateMachine {
    */
   public void setProposedWritesSource(LongFunction<List<Mutation>> source) {
     proposedWritesSource = source;
+  }
+
+  /** Call it before the first entry. */
+  public void setCommitGuard(CommitGuard guard) {
+    commitGuard = guard;
   }
 
   /** Returns the latest state. It covers at least what {@link #getTail} has published. */
@@ -168,7 +184,10 @@ public final class StateMachine {
         if (stagedWrites == null) {
           stagedWrites = new WritesDecoder(proposedWritesSource.apply(next.term));
         }
-        stagedWrites.addPart(part);
+        stagedWrites.addPart(
+            part,
+            envelopeBytes ->
+                commitGuard.checkCommit(new RequestSize(0, 0, envelopeBytes, 0, 0, 0), next));
       }
       case Command.CommitStaged staged -> {
         return applyCommand(next, takeStagedCommit(staged));
@@ -239,6 +258,9 @@ public final class StateMachine {
 
   private void applyCommit(ReplicatedState next, Command.Commit commit) {
     long tid = commit.tid();
+    RequestSize.Builder size = new RequestSize.Builder();
+    commit.mutations().forEach(mutation -> size.addEnvelope(mutation.envelope()));
+    commitGuard.checkCommit(size.build(), next);
     ChangeSet changes;
     try {
       changes =

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The inverse of {@link WritesEncoder}. It decodes each part on arrival and keeps none. */
@@ -23,11 +24,14 @@ final class WritesDecoder {
   /** The same commit's writes if this server proposed it, or else empty. */
   private final List<Mutation> proposedWrites;
 
+  private long envelopeBytes;
+
   WritesDecoder(List<Mutation> proposedWrites) {
     this.proposedWrites = proposedWrites;
   }
 
-  void addPart(byte[] bytes) {
+  /** {@code sizeListener} gets the size of all envelopes so far, before the next is allocated. */
+  void addPart(byte[] bytes, LongConsumer sizeListener) {
     ByteBuffer part = ByteBuffer.wrap(bytes);
     while (part.hasRemaining() && !hasAllWrites()) {
       if (count.hasRemaining()) {
@@ -35,7 +39,10 @@ final class WritesDecoder {
       } else if (header.hasRemaining()) {
         EntryCodec.transferBytes(part, header);
         if (!header.hasRemaining()) {
-          startEnvelope(header.getInt(Long.BYTES));
+          int length = header.getInt(Long.BYTES);
+          envelopeBytes += Math.max(0, length);
+          sizeListener.accept(envelopeBytes);
+          startEnvelope(length);
         }
       } else {
         EntryCodec.transferBytes(part, envelope);

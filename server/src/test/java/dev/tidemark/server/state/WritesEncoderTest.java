@@ -25,7 +25,7 @@ class WritesEncoderTest {
       WritesEncoder encoder = new WritesEncoder(WRITES, CommitRecord.EMPTY);
       WritesDecoder decoder = new WritesDecoder(proposedWrites);
       while (encoder.hasRemaining()) {
-        decoder.addPart(encoder.encodePart(partBytes));
+        decoder.addPart(encoder.encodePart(partBytes), _ -> {});
       }
 
       assertThat(decoder.getWrites()).usingRecursiveComparison().isEqualTo(WRITES);
@@ -45,7 +45,7 @@ class WritesEncoderTest {
           WritesEncoder encoder = new WritesEncoder(writes, record);
           WritesDecoder decoder = new WritesDecoder(List.of());
           while (encoder.hasRemaining()) {
-            decoder.addPart(encoder.encodePart(partBytes));
+            decoder.addPart(encoder.encodePart(partBytes), _ -> {});
           }
 
           assertThat(decoder.getWrites()).usingRecursiveComparison().isEqualTo(writes);

@@ -55,10 +55,14 @@ public final class CommitLimits {
     return poolBytes;
   }
 
+  public boolean fitsHeap(long neededBytes) {
+    return neededBytes <= computeCommitBytes(poolBytes);
+  }
+
   /** Returns the permanent refusal of a request that takes {@code neededBytes} of heap, or null. */
   public @Nullable Refused findHeapRefusal(long neededBytes) {
     long limitBytes = computeCommitBytes(poolBytes);
-    if (neededBytes <= limitBytes) {
+    if (fitsHeap(neededBytes)) {
       return null;
     }
     long requiredHeapBytes = heapBytes;
