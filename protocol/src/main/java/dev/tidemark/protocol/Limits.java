@@ -51,6 +51,9 @@ public final class Limits {
   /** How many references in a row one request follows. */
   public static final int MAX_REFERENCE_DEPTH = 4;
 
+  /** Of any string in a message, in UTF-8. */
+  public static final int MAX_STRING_BYTES = 16 << 10;
+
   public static final int MAX_LABEL_CHARS = 256;
   public static final int MAX_METADATA_BYTES = 256 << 10;
 

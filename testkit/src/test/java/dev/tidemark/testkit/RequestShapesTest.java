@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -368,7 +369,7 @@ class RequestShapesTest {
   }
 
   private static byte[] createPrefix(int number) {
-    return "%04d\0".formatted(number).getBytes(StandardCharsets.US_ASCII);
+    return String.format(Locale.ROOT, "%04d\0", number).getBytes(StandardCharsets.US_ASCII);
   }
 
   private static CommitId createCommitId(int connectionIndex) {

@@ -52,7 +52,14 @@ final class SocketSession {
 
   void send(long requestId, Message message) throws IOException {
     multiplexer.send(requestId, message);
-    socket.getOutputStream().write(writer.takeBytes());
+    writeFrames();
+  }
+
+  private void writeFrames() throws IOException {
+    do {
+      multiplexer.writeQueuedFrames();
+      socket.getOutputStream().write(writer.takeBytes());
+    } while (multiplexer.hasSendableFrame());
   }
 
   private Message readMessage() throws IOException {
@@ -62,7 +69,7 @@ final class SocketSession {
       input.readFully(frame.array(), Integer.BYTES, length);
       multiplexer.receiveFrame(frame);
       multiplexer.writeCredit();
-      socket.getOutputStream().write(writer.takeBytes());
+      writeFrames();
       Message message = messages.poll();
       if (message != null
           && !(message instanceof KeepAlive

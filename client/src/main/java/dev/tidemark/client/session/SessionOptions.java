@@ -1,5 +1,7 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.protocol.Limits;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -22,4 +24,12 @@ public record SessionOptions(
     Duration commitTimeout,
     Duration checkpointInterval,
     Duration auditInterval,
-    Duration rebalanceInterval) {}
+    Duration rebalanceInterval) {
+  public SessionOptions {
+    int nameBytes = name.getBytes(StandardCharsets.UTF_8).length;
+    if (nameBytes > Limits.MAX_STRING_BYTES) {
+      throw new IllegalArgumentException(
+          "name has %s bytes; the limit is %s".formatted(nameBytes, Limits.MAX_STRING_BYTES));
+    }
+  }
+}

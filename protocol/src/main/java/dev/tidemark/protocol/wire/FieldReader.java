@@ -2,6 +2,7 @@ package dev.tidemark.protocol.wire;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Write;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 class FieldReader {
   /** The fields of a write besides its envelope. */
   static final int WRITE_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
-
-  private static final int MAX_STRING_BYTES = 16 << 10;
 
   private final @Nullable Queue<byte[]> chunks;
   private ByteBuffer buffer;
@@ -94,7 +93,7 @@ class FieldReader {
   }
 
   String getString() {
-    return decodeString(getBytes(MAX_STRING_BYTES));
+    return decodeString(getBytes(Limits.MAX_STRING_BYTES));
   }
 
   static String decodeString(byte[] bytes) {

@@ -46,15 +46,12 @@ public final class RunEstimate {
       for (LogTable table : root.tables()) {
         if (table.sealedCount() > 0) {
           addInput(
-              reader.readSlot(table.firstOid() + table.sealedCount() - 1).tableBytes(), 0, limits);
+              reader.readSlot(table.firstOid() + table.sealedCount() - 1).tableBytes(), 2, limits);
         }
       }
       for (Merge merge : root.merges()) {
         BufferNode node = NodePath.findNode(reader, root.top(), merge.address()).node();
-        addInput(
-            Run.sumRuns(node.runs(), Run::sizeBytes),
-            node.runs().size() + node.children().size(),
-            limits);
+        addInput(Run.sumRuns(node.runs(), Run::sizeBytes), computeOverheadCount(node), limits);
       }
     }
     // A table is a quarter of a buffer, so a level fills a node in four ticks, or in two by its
@@ -66,11 +63,12 @@ public final class RunEstimate {
 
   /** Returns the number of objects that are written or deleted. */
   public long getObjectCount() {
-    // A commit deletes a table only for a larger one, or in a direct write.
-    return objectCount
-        + tickObjectCount
-        + 2 * Math.min(slotCount, format.maxCreatedSlotCount)
-        + Math.min(slotCount, LogTable.MAX_CAPACITY);
+    long createdCount =
+        slotCount <= format.maxCreatedSlotCount
+            ? slotCount
+            : format.maxCreatedSlotCount + LogTable.MAX_CAPACITY;
+    // A new table replaces one of at most a quarter of its size.
+    return objectCount + tickObjectCount + createdCount + createdCount / 4;
   }
 
   /** Returns the part of {@link #getObjectCount} that grows with the operations. */
@@ -96,22 +94,33 @@ public final class RunEstimate {
     int maxSlotCount = limits.computeSlotCount(Long.MAX_VALUE);
     int tableCount = RunLimits.FLUSH_DELAY_TICKS + 1;
     objectCount += write.isReadOnly() ? 0 : FIXED_OBJECT_COUNT;
-    objectCount += operationBytes >= limits.getDirectBytes() ? (long) tableCount * maxSlotCount : 0;
+    objectCount +=
+        operationBytes >= limits.getDirectBytes()
+            ? (long) RunLimits.FLUSH_DELAY_TICKS * maxSlotCount
+            : 0;
     tickObjectCount += tickCount * computeTickObjectCount(limits, mergesPerTick);
     slotCount += Math.min(tickCount + (continuesMap(write) ? 1 : 0), tableCount) * maxSlotCount;
     return tickCount;
   }
 
-  private void addInput(long inputBytes, int partCount, RunLimits limits) {
-    objectCount += inputBytes / limits.blockBytes() + 3L * (partCount + 1);
+  /** {@code overheadCount} is the number of objects besides the full blocks. */
+  private void addInput(long inputBytes, int overheadCount, RunLimits limits) {
+    objectCount += inputBytes / limits.blockBytes() + overheadCount;
     mergeBytes += inputBytes;
   }
 
+  /** A run has an index and a partial block. The new runs take the OIDs of the merged ones. */
+  private static int computeOverheadCount(BufferNode node) {
+    int childCount = node.children().size();
+    return 2 + childCount + 2 * Math.max(node.runs().size(), childCount);
+  }
+
   /**
-   * A flush, and merges of twice a buffer, each with a node, an index and a block for each child.
+   * Counts a flush, and merges of twice a buffer. About every second merge also writes a node, an
+   * index and a partial block for each child.
    */
   private static long computeTickObjectCount(RunLimits limits, int mergeCount) {
     long blockCount = limits.bufferBytes() / limits.blockBytes();
-    return blockCount / 2 + 2 + mergeCount * (2 * blockCount + 3L * limits.maxChildCount());
+    return blockCount / 2 + 2 + mergeCount * (2 * blockCount + 3L * limits.maxChildCount() / 2);
   }
 }

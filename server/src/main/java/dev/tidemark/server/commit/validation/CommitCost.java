@@ -65,6 +65,9 @@ public record CommitCost(
   /** The headers of a node's arrays, and its OID in apply's tables and in the invalidation. */
   private static final int NODE_HEAP_BYTES = 192;
 
+  /** The same for an object of a run map, which has no decoded form. */
+  private static final int RUN_OBJECT_HEAP_BYTES = 128;
+
   private static final int NODE_DISK_BYTES = 128;
   private static final int RECORD_HEADER_DISK_BYTES = 32;
   private static final int CLEARED_LEAF_BYTES = 512;
@@ -222,7 +225,7 @@ public record CommitCost(
 
   private CommitCost addRuns(RunEstimate runs) {
     return new CommitCost(
-        heapBytes + NODE_HEAP_BYTES * runs.getObjectCount(),
+        heapBytes + RUN_OBJECT_HEAP_BYTES * runs.getObjectCount(),
         diskBytes,
         leafBytes + CLEARED_LEAF_BYTES * runs.getTickObjectCount(),
         spillableBytes,

@@ -58,8 +58,9 @@ class ApplyCostTest {
   private static final int BUFFER_HEAP_BYTES = 4096;
   private static final CommitCost NO_COST = new CommitCost(0, 0, 0, 0, 0);
 
-  /** What apply keeps for each changed object, whatever its size. */
-  private static final int OBJECT_HEAP_BYTES = 192;
+  // What apply keeps for each changed object, whatever its size.
+  private static final long NODE_HEAP_BYTES = 192;
+  private static final long RUN_OBJECT_HEAP_BYTES = 128;
 
   /** Above the size of an unused slot, which is encoded on demand. */
   private static final int MAX_SLOT_BYTES = 48;
@@ -125,7 +126,9 @@ class ApplyCostTest {
           .as("unspilled bytes")
           .isLessThanOrEqualTo(BUFFER_HEAP_BYTES + runBytes);
       for (CommitCost cost : costs) {
-        assertThat((long) OBJECT_HEAP_BYTES * changes.getVersionCount())
+        assertThat(
+                (shape.isRunMap() ? RUN_OBJECT_HEAP_BYTES : NODE_HEAP_BYTES)
+                    * changes.getVersionCount())
             .as("heap of the objects of commit %s", index)
             .isLessThanOrEqualTo(cost.withoutSpillableBytes().heapBytes() - runBytes);
         assertThat(storedBytes)
