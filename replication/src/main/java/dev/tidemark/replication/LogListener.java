@@ -14,6 +14,14 @@ public interface LogListener {
   void apply(LogPosition position, byte[] entry);
 
   /**
+   * Precedes each {@link #apply}. While it returns false, because the disk is nearly full, the log
+   * repeats the call and allocates no more files. It stops acknowledging once it has used its own.
+   */
+  default boolean canApply(byte[] entry) {
+    return true;
+  }
+
+  /**
    * Announces an entry that will probably be applied at {@code index}, so that the state machine
    * can start its reads. An entry may be applied without it, or be replaced after it. Must not
    * block.

@@ -35,6 +35,14 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   boolean isVerified();
 
+  /**
+   * Returns the disk space that the log gives back by itself, at the latest when the disk is nearly
+   * full: that of surplus files, and of entries that it keeps for other members. Does not block.
+   */
+  default long getReleasableBytes() {
+    return 0;
+  }
+
   /** Returns whether this server's log cannot continue its state, so that it lacks commits. */
   default boolean needsStoreCopy() {
     return false;

@@ -101,7 +101,8 @@ final class Acknowledger {
   /** Withheld acknowledgments close the leader's window until the state machine catches up. */
   boolean isApplierOverloaded() {
     LogTail tail = context.getLog().getTail();
-    return tail.exceedsBacklogLimit() && applier.getAppliedIndex() < tail.getCommitPoint().index();
+    return (tail.exceedsBacklogLimit() || context.getLog().isOutOfFiles())
+        && applier.getAppliedIndex() < tail.getCommitPoint().index();
   }
 
   private void sendReply(

@@ -29,6 +29,7 @@ final class Applier {
   private static final int READ_BYTES = 1 << 20;
   private static final int READ_COUNT = 1024;
   private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration APPLY_RETRY_DELAY = Duration.ofMillis(100);
 
   private record CopyRequest(Member source, long minimumIndex) {}
 
@@ -46,6 +47,10 @@ final class Applier {
 
   private final LogReader reader;
   private final Lookahead lookahead;
+
+  /** The next entry, while the listener cannot apply it. Guarded by {@link #stepLock}. */
+  private @Nullable Entry deferredEntry;
+
   private volatile boolean stopped;
   private volatile LogPosition initialPosition;
   private volatile long appliedIndex;
@@ -154,7 +159,11 @@ final class Applier {
       }
       // Entries precede a copy, so that it is compared with every commit that this server has.
       if (appliedIndex < maxIndex && applyBatch(maxIndex) && appliedIndex < maxIndex) {
-        executor.execute(this::runStep);
+        if (deferredEntry != null) {
+          thread.schedule(() -> executor.execute(this::runStep), APPLY_RETRY_DELAY.toNanos());
+        } else {
+          executor.execute(this::runStep);
+        }
       } else if (request != null && !stopped) {
         startCopy(request);
       } else if (requestCount.addAndGet(-seenCount) != 0) {
@@ -171,6 +180,13 @@ final class Applier {
   private boolean applyBatch(long maxIndex) throws IOException {
     if (appliedIndex < declinedIndex) {
       return false;
+    }
+    if (deferredEntry != null) {
+      // A read of it from the disk would scan its segment.
+      if (!listener.canApply(deferredEntry.payload())) {
+        return true;
+      }
+      setDeferredEntry(null);
     }
     long nextIndex = appliedIndex + 1;
     Batch batch = log.getTail().getEntries(nextIndex, maxIndex, READ_BYTES);
@@ -192,6 +208,10 @@ final class Applier {
       if (stopped) {
         break;
       }
+      if (entry.kind() == Entry.Kind.COMMAND && !listener.canApply(entry.payload())) {
+        setDeferredEntry(entry);
+        break;
+      }
       if (entry.kind() == Entry.Kind.COMMAND && !tryApplyEntry(entry)) {
         return false;
       }
@@ -210,6 +230,11 @@ final class Applier {
       declinedIndex = entry.index();
       return false;
     }
+  }
+
+  private void setDeferredEntry(@Nullable Entry entry) {
+    deferredEntry = entry;
+    log.setAllocationPaused(entry != null);
   }
 
   private void startCopy(CopyRequest request) {

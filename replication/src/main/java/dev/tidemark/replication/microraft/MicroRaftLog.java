@@ -278,6 +278,12 @@ public final class MicroRaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getReleasableBytes() {
+    Parts started = parts;
+    return started == null ? 0 : started.retention().getReleasableBytes();
+  }
+
+  @Override
   public boolean isVerified() {
     Parts started = parts;
     return started != null && started.driver().isVerified();

@@ -20,6 +20,7 @@ final class Retention {
   private final long retainedBytes;
   private final long protectedFreeBytes;
   private final Map<Object, Long> holds = new HashMap<>();
+  private volatile long releasableBytes;
 
   Retention(DurableLog log, long retainedBytes, long protectedFreeBytes) {
     this.log = log;
@@ -58,5 +59,11 @@ final class Retention {
       long allowedBytes = usableBytes / 2 + log.getSizeBytes() / 2 - protectedFreeBytes / 2;
       log.purgeThrough(maxIndex, Math.clamp(allowedBytes, reserveBytes, retainedBytes));
     }
+    releasableBytes = log.computeReleasableBytes(checkpointIndex, reserveBytes);
+  }
+
+  /** Returns the space beyond the reserve that the last purge left below the checkpoint. */
+  long getReleasableBytes() {
+    return releasableBytes;
   }
 }

@@ -114,6 +114,26 @@ class RetentionTest {
     assertThat(log.getUsableBytes()).isGreaterThan(protectedFreeBytes);
   }
 
+  /** Bug 886. */
+  @Test
+  void heldEntriesAndSurplusFilesCountAsReleasable() throws IOException {
+    Runnable release = retention.holdFrom(2);
+    purgeAndCount(0);
+    assertThat(retention.getReleasableBytes()).isBetween(34L * SEGMENT_BYTES, 38L * SEGMENT_BYTES);
+
+    release.run();
+    purgeAndCount(Long.MAX_VALUE);
+    assertThat(retention.getReleasableBytes()).isBetween(32L * SEGMENT_BYTES, 38L * SEGMENT_BYTES);
+
+    disk.setCapacityBytes(log.getSizeBytes());
+    for (int count = 0; count < 100; count++) {
+      log.maintainSpareFiles();
+    }
+    purgeAndCount(Long.MAX_VALUE);
+    assertThat(retention.getReleasableBytes() + log.getUsableBytes())
+        .isBetween(30L * SEGMENT_BYTES, 38L * SEGMENT_BYTES);
+  }
+
   @Test
   void keepsHeldEntriesUntilRelease() throws IOException {
     Runnable release = retention.holdFrom(2);

@@ -552,6 +552,21 @@ public final class DurableLog implements AutoCloseable {
     return files.getSizeBytes();
   }
 
+  /** Returns the space of the surplus files, and of those that {@link #purgeThrough} would free. */
+  public long computeReleasableBytes(long index, long retainedBytes) {
+    return files.computeReleasableBytes(index, retainedBytes);
+  }
+
+  /** While set, no spare files are created. Thread-safe. */
+  public void setAllocationPaused(boolean paused) {
+    files.setAllocationPaused(paused);
+  }
+
+  /** Returns whether allocation is paused, and the next segment would need a new file. */
+  public boolean isOutOfFiles() {
+    return files.isOutOfFiles();
+  }
+
   public long getUsableBytes() throws IOException {
     return environment.disk().getUsableBytes(settings.directory());
   }

@@ -47,6 +47,7 @@ final class SegmentFiles {
   private long lastWithoutSurplusNanos;
 
   private volatile SegmentList list;
+  private volatile boolean allocationPaused;
 
   SegmentFiles(LogEnvironment environment, Path directory, int segmentBytes) throws IOException {
     this.directory = directory;
@@ -199,7 +200,7 @@ final class SegmentFiles {
    * Creates the missing spare files and deletes some surplus ones. Blocks; one caller at a time.
    */
   void maintainSpareFiles() throws IOException {
-    prepareSpareFiles(SPARE_COUNT);
+    prepareSpareFiles(allocationPaused ? 0 : SPARE_COUNT);
     int spareCount = countSpareFiles();
     boolean isSpaceScarce = disk.getUsableBytes(directory) < (long) spareCount * segmentBytes;
     int deletionCount = Math.min(MAX_DELETION_COUNT, 1 + spareCount / SPARE_FILES_PER_DELETION);
@@ -207,6 +208,20 @@ final class SegmentFiles {
         deletionCount-- > 0 && (surplus = takeSurplusFile(isSpaceScarce)) != null; ) {
       disk.deleteFile(surplus);
     }
+  }
+
+  synchronized long computeReleasableBytes(long index, long retainedBytes) {
+    long obsoleteBytes = (long) countObsoleteSegments(index) * segmentBytes;
+    return Math.max(0, obsoleteBytes - retainedBytes)
+        + (long) Math.max(0, spareFiles.size() - SPARE_COUNT) * segmentBytes;
+  }
+
+  void setAllocationPaused(boolean paused) {
+    allocationPaused = paused;
+  }
+
+  boolean isOutOfFiles() {
+    return allocationPaused && countSpareFiles() == 0;
   }
 
   /** Returns the size of the segments and the spare files. */
