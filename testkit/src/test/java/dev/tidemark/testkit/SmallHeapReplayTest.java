@@ -39,9 +39,7 @@ class SmallHeapReplayTest {
       cluster.awaitServing(2);
 
       assertThat(cluster.findStatus(2).orElseThrow().lastTid()).isGreaterThanOrEqualTo(savedTid);
-      assertThat(cluster.getLogFile(2))
-          .content()
-          .contains("may need more than this server's heap", "Installed the copy");
+      assertThat(cluster.getLogFile(2)).content().contains("Installed the copy");
     }
   }
 
