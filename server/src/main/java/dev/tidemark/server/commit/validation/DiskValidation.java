@@ -186,6 +186,13 @@ final class DiskValidation {
       if (deleteTid > vote.snapshotTid()) {
         return createConflict(oid, deleteTid);
       }
+      // An undo may have restored the target since the validation in memory found it deleted.
+      long restoreTid = -deleteTid;
+      if (restoreTid > vote.snapshotTid()
+          && !footprint.deletesObject(oid)
+          && store.load(oid, vote.snapshotTid()).envelope() != null) {
+        return createConflict(oid, restoreTid);
+      }
       refusal = refusal == null ? createDanglingRefusal(oid, deleteTid) : refusal;
     }
     return refusal;
