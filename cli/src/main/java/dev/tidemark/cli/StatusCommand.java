@@ -125,6 +125,11 @@ final class StatusCommand implements Callable<Integer> {
     List<ServerStatus> statuses =
         status.servers().stream().flatMap(server -> Stream.ofNullable(server.status())).toList();
     for (ServerStatus server : statuses) {
+      if (server.lacksDiskSpace()) {
+        sections.add(
+            "Server %s has less than storage.min_free_space, so it counts as having no room for commits"
+                .formatted(server.memberId()));
+      }
       if (server.hasOnlyCopyOfHistory(statuses)) {
         sections.add(
             "Server %s is the only running member with the oldest history; keep its data"

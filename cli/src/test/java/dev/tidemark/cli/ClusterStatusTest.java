@@ -45,6 +45,7 @@ class ClusterStatusTest {
           Map.of(),
           List.of(),
           0,
+          false,
           null);
 
   @Test

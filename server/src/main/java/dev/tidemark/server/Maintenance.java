@@ -7,6 +7,7 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.StateMachine;
 import dev.tidemark.server.state.Timeline;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -24,6 +25,7 @@ final class Maintenance {
   /** The log that was applied since the last checkpoint began. */
   private final AtomicLong replayBytes = new AtomicLong();
 
+  private final AtomicBoolean checkpointRequested = new AtomicBoolean();
   private volatile ReplicatedState checkpoint;
 
   /** {@code neededTid} is the TID after which connected clients need exact invalidations. */
@@ -66,11 +68,31 @@ final class Maintenance {
     }
   }
 
+  /** Starts a checkpoint, unless an earlier request has not begun yet. */
+  void requestCheckpoint() {
+    if (checkpointRequested.compareAndSet(false, true)) {
+      executor.execute(this::takeCheckpoint);
+    }
+  }
+
+  /**
+   * Frees the history that no replay reads, for a disk that has no space for a checkpoint. After a
+   * crash before the next one, those versions read as damaged until the horizon is applied again,
+   * which precedes any service to clients.
+   */
+  void releaseHistoryWithoutCheckpoint() {
+    environment
+        .store()
+        .setHorizon(Math.min(stateMachine.getState().getHorizonTid(), checkpoint.getLastTid()));
+  }
+
   /** The state is read first, so the syncs cover everything up to its position. */
   synchronized ReplicatedState takeCheckpoint() {
+    checkpointRequested.set(false);
     replayBytes.set(0);
     ReplicatedState state = stateMachine.getCheckpointableState();
-    if (!state.getPosition().equals(checkpoint.getPosition())) {
+    if (!state.getPosition().equals(checkpoint.getPosition())
+        || state.getHorizonTid() > checkpoint.getHorizonTid()) {
       environment.changeLog().sync();
       environment.store().sync();
       environment.checkpointWriter().accept(state);
@@ -78,6 +100,9 @@ final class Maintenance {
       // Only now is no replay left that reads the versions below this horizon.
       environment.store().setHorizon(state.getHorizonTid());
       environment.log().onCheckpoint(state.getPosition());
+    } else {
+      // A store copy that has ended since may have held the store's horizon.
+      environment.store().setHorizon(checkpoint.getHorizonTid());
     }
     return state;
   }

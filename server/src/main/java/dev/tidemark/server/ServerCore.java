@@ -20,6 +20,7 @@ import dev.tidemark.server.commit.validation.ConflictStatistics;
 import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.context.SpaceLimits;
 import dev.tidemark.server.popularity.PopularityTracker;
 import dev.tidemark.server.session.Barriers;
 import dev.tidemark.server.session.CatchUpReader;
@@ -85,6 +86,7 @@ public final class ServerCore {
   private final CommitContext commitContext;
   private final PrimaryRouter router;
   private final Maintenance maintenance;
+  private final ApplyGate applyGate;
   private final SessionContext sessionContext;
 
   /** The highest OID of the claims that this process has applied. */
@@ -187,6 +189,7 @@ public final class ServerCore {
             stateMachine,
             () -> findMinimum(SessionGroup::getNeededTid),
             scheduler.guard(environment.maintenanceExecutor()));
+    applyGate = new ApplyGate(commitContext, stateMachine, maintenance);
     sessionContext =
         new SessionContext(
             settings,
@@ -230,6 +233,12 @@ public final class ServerCore {
   /** Serves a new connection. Call it on that connection's scheduler. */
   public ConnectionHandler accept(Connection connection) {
     return getGroup(connection.getScheduler()).accept(connection);
+  }
+
+  /** See {@link LogListener#canApply}. */
+  public boolean canApply(byte[] entry) {
+    Member current = leader;
+    return applyGate.canApply(entry, current != null && current.id() == environment.memberId());
   }
 
   /** See {@link LogListener#apply}. An exception goes to the failure handler. */
@@ -323,6 +332,10 @@ public final class ServerCore {
 
   public long estimateIndexMemoryBytes() {
     return environment.store().estimateIndexMemoryBytes();
+  }
+
+  public SpaceLimits getSpaceLimits() {
+    return commitContext.getSpaceLimits();
   }
 
   public Spool getSpool() {
@@ -436,7 +449,10 @@ public final class ServerCore {
             commitContext.clock().getWallMicros(),
             commitContext.clock().getClusterMicros(),
             formatGate.maxLevel()),
-        barriers::recordProposedRound);
+        () -> {
+          barriers.recordProposedRound();
+          applyGate.onPrimaryHorizon(0);
+        });
   }
 
   private List<Integer> listVoterIds() {

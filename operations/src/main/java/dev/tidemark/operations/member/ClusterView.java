@@ -76,6 +76,32 @@ record ClusterView(ServerStatus primary, Map<Integer, ServerStatus> statuses) {
           "Server %s is not safe to stop: the voters %s need a majority of %s, and the other serving ones are %s"
               .formatted(memberId, voterIds, majority, servingIds));
     }
+    checkKeepsDiskSpace("Server " + memberId + " is not safe to stop", voterIds, servingIds);
+  }
+
+  /**
+   * Refuses a step after which commits would be refused for lack of space, unless they already are.
+   *
+   * @param voterIds the voters after the step
+   * @param runningIds those of them that still run
+   */
+  void checkKeepsDiskSpace(String refusal, List<Integer> voterIds, List<Integer> runningIds) {
+    List<Integer> currentIds = getMembers().stream().filter(Member::voter).map(Member::id).toList();
+    List<Integer> roomIds = listIdsWithRoom(runningIds);
+    if (listIdsWithRoom(currentIds).size() > currentIds.size() / 2
+        && roomIds.size() <= voterIds.size() / 2) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          ("%s: commits need storage.min_free_space on a majority of the voters %s, and only %s would"
+                  + " have it. Free or add disk space first")
+              .formatted(refusal, voterIds, roomIds));
+    }
+  }
+
+  private List<Integer> listIdsWithRoom(List<Integer> memberIds) {
+    return memberIds.stream()
+        .filter(id -> statuses.containsKey(id) && !statuses.get(id).lacksDiskSpace())
+        .toList();
   }
 
   /** Prefers a serving server, because the membership of another may be outdated. */

@@ -75,6 +75,13 @@ record MemberChange(@Nullable Member added, List<Member> removed) {
     }
   }
 
+  /** Refuses a change after which no majority of the voters would have room for commits. */
+  void checkKeepsDiskSpace(ClusterView view) {
+    List<Integer> voterIds =
+        applyTo(view.getMembers()).stream().filter(Member::voter).map(Member::id).toList();
+    view.checkKeepsDiskSpace("Nothing was changed", voterIds, voterIds);
+  }
+
   /** Returns the voters of {@code view} that stay and do not serve. */
   List<Integer> listUnavailableVoterIds(ClusterView view) {
     return view.getMembers().stream()

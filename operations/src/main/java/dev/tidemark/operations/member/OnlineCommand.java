@@ -105,10 +105,11 @@ abstract class OnlineCommand implements Callable<Integer> {
     ClusterView view = initialView;
     if (change.changesVoters()) {
       Member added = change.added();
-      checkStayingVoters(change);
+      view = checkStayingVoters(change);
       if (added != null) {
         view = waitUntil("server " + added.id() + " serves", next -> next.isServing(added.id()));
       }
+      change.checkKeepsDiskSpace(view);
     }
     change.checkKeepsHistory(view);
     List<Member> drainedMembers = new ArrayList<>();
@@ -158,7 +159,7 @@ abstract class OnlineCommand implements Callable<Integer> {
     }
   }
 
-  private void checkStayingVoters(MemberChange change) throws InterruptedException {
+  private ClusterView checkStayingVoters(MemberChange change) throws InterruptedException {
     long startNanos = System.nanoTime();
     ClusterView view =
         waitUntil(
@@ -174,6 +175,7 @@ abstract class OnlineCommand implements Callable<Integer> {
                   + " remove them first; nothing was changed")
               .formatted(unavailableIds));
     }
+    return view;
   }
 
   private void requestChange(ClusterView view, MemberChange change) {

@@ -5,7 +5,6 @@ import dev.tidemark.server.backup.BackupProtocol.ChunkRequest;
 import dev.tidemark.server.backup.BackupProtocol.Export;
 import dev.tidemark.server.backup.BackupProtocol.InspectionRequest;
 import dev.tidemark.server.command.Json;
-import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.server.replica.AdminCommands;
 import dev.tidemark.server.replica.NodeResources;
@@ -145,8 +144,12 @@ public final class BackupService implements AutoCloseable {
 
   /** An export holds files that would otherwise be deleted. */
   private void releaseExpiredExports() {
+    if (exports.isEmpty()) {
+      return;
+    }
     boolean diskFull =
-        node.diskSpace().get().freeBytes() < node.config().get(Settings.MIN_FREE_SPACE);
+        node.diskSpace().get().freeBytes()
+            < replica.get().getCore().getSpaceLimits().getCommitLimitBytes();
     for (BaseExport export : exports.values()) {
       if (diskFull || export.getIdleTime().compareTo(EXPORT_IDLE_TIMEOUT) >= 0) {
         try {

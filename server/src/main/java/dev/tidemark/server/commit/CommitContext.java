@@ -11,8 +11,10 @@ import dev.tidemark.server.commit.validation.ConflictStatistics;
 import dev.tidemark.server.commit.validation.ValidationContext;
 import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.context.SpaceLimits;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
+import dev.tidemark.storage.StoreSpace;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -35,7 +37,29 @@ public record CommitContext(
   /** Returns the free disk space above the required minimum and the spool's allocations. */
   public long getAvailableBytes() {
     long freeBytes = environment.diskSpace().get().freeBytes() - spool.getUnwrittenBytes();
-    return Math.max(0, freeBytes - settings.minFreeBytes());
+    return Math.max(0, freeBytes - getSpaceLimits().getCommitLimitBytes());
+  }
+
+  public SpaceLimits getSpaceLimits() {
+    return new SpaceLimits(settings.minFreeBytes(), environment.store().getSegmentBytes());
+  }
+
+  /**
+   * Returns whether this server is low on space, and a higher horizon would free some. Space that
+   * is freed without one counts as free: the log's, and the store's below the horizon. Otherwise
+   * all history would go while a store copy, an export or a lagging member delays the deletions.
+   */
+  public boolean needsShorterHistory() {
+    SpaceLimits spaceLimits = getSpaceLimits();
+    long freeBytes = environment.diskSpace().get().freeBytes();
+    long historyBytes = environment.store().getHistoryBytes();
+    if (!spaceLimits.isSpaceLow(freeBytes, historyBytes)) {
+      return false;
+    }
+    StoreSpace space = environment.store().measureSpace(state.get().getHorizonTid());
+    long releasedBytes = space.releasedBytes() + environment.log().getReleasableBytes();
+    return space.retainedBytes() > 0
+        && spaceLimits.isSpaceLow(freeBytes + releasedBytes, historyBytes);
   }
 
   boolean hasApplied(long tid) {

@@ -80,7 +80,7 @@ public record ServerSettings(
         site);
   }
 
-  /** Returns the free disk space below which history is shortened. */
+  /** Returns the free disk space that the log for a lagging member must leave. */
   public long getLowSpaceBytes() {
     return 4 * minFreeBytes;
   }

@@ -4,7 +4,6 @@ import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.DivergedLogException;
 import dev.tidemark.replication.Member;
-import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.copy.CopyPeers;
 import dev.tidemark.server.copy.CopyReceiver;
 import dev.tidemark.server.copy.CopyRepair;
@@ -41,7 +40,8 @@ final class CopyHost implements CopyReceiver.Host, AutoCloseable {
 
   @Override
   public long getAvailableBytes() {
-    return node.diskSpace().get().freeBytes() - node.config().get(Settings.MIN_FREE_SPACE);
+    return node.diskSpace().get().freeBytes()
+        - replica.get().getCore().getSpaceLimits().getCommitLimitBytes();
   }
 
   /** Stops this server if it has commits that the copy lacks, or cannot read the copy's format. */

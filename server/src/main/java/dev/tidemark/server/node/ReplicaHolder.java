@@ -100,7 +100,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
         new RemoteLogHolds(
             node.config().getSelf().id(),
             resources.add(node.createPeerConnections(HOLD_REQUEST_TIMEOUT)),
-            node::listPeers);
+            node::listPeers,
+            System::nanoTime);
     receiver =
         new CopyReceiver(
             node.config().getSelf().id(), directories, connections, remoteLogHolds, host);
@@ -133,6 +134,11 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   /** Returns the position after which the log must deliver its entries. */
   LogPosition getPosition() {
     return replica.getCore().getState().getPosition();
+  }
+
+  @Override
+  public boolean canApply(byte[] entry) {
+    return replica.getCore().canApply(entry);
   }
 
   @Override
@@ -274,7 +280,8 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
           host.getAvailableBytes() < 0 ? Duration.ZERO : EXPORT_IDLE_TIMEOUT);
       // Holds yield before commits would be refused, because they grow on every voter at once.
       logHolds.releaseIdleHolds(canHoldLog() ? EXPORT_IDLE_TIMEOUT : Duration.ZERO);
-      remoteLogHolds.renewHolds(getPosition().index(), replica.getCore().isCurrent());
+      remoteLogHolds.renewHolds(
+          getPosition().index(), replica.getCore().isCurrent(), receiver.findStatus() != null);
       if (replica.getCore().isServing() && cleanupQueued.compareAndSet(false, true)) {
         installer.execute(this::deleteStaleDirectories);
       }
@@ -308,7 +315,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
   }
 
   private boolean canHoldLog() {
-    return host.getAvailableBytes() > node.config().get(Settings.MIN_FREE_SPACE);
+    return host.getAvailableBytes() > replica.getCore().getSpaceLimits().getCommitLimitBytes();
   }
 
   private void registerCommands(AdminCommands commands) {

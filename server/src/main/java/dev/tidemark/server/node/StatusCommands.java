@@ -99,6 +99,7 @@ final class StatusCommands {
         core.countClientsBySite(),
         sites.listLags(),
         floorTid,
+        disk.freeBytes() <= core.getSpaceLimits().getCommitLimitBytes(),
         copyStatus.get());
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every decision depends on the replicated state and on the store at the previous TID. The store
  * and the change log may therefore be ahead of the checkpoint after a crash: replay skips what they
- * hold. For that, the store's horizon is never above a durable checkpoint's.
+ * hold. For that, the store's horizon is never above a durable checkpoint's last TID.
  */
 public final class StateMachine {
   /** Learns of each accepted entry after its commits are published. Must not block. */
@@ -127,6 +127,26 @@ public final class StateMachine {
 
   public ChangeTail getTail() {
     return tail;
+  }
+
+  /**
+   * Raises the horizon ahead of the log, toward a {@code horizonTid} that a committed tick has set.
+   * No result of apply depends on the horizon, and the state equals that of the other members again
+   * at that tick. Any thread may call it. Returns whether the horizon has risen.
+   */
+  public synchronized boolean raiseHorizon(long horizonTid) {
+    if (Math.min(horizonTid, state.lastTid) <= state.horizonTid) {
+      return false;
+    }
+    state = copyWithHorizon(state, horizonTid);
+    checkpointableState = copyWithHorizon(checkpointableState, horizonTid);
+    return true;
+  }
+
+  private static ReplicatedState copyWithHorizon(ReplicatedState source, long horizonTid) {
+    ReplicatedState copy = source.copy();
+    copy.horizonTid = Math.clamp(horizonTid, source.horizonTid, source.lastTid);
+    return copy;
   }
 
   /** Checks, once this server is current, that it stores nothing that the log lacks. */
@@ -311,10 +331,12 @@ public final class StateMachine {
 
   /** The state goes first: loads check its horizon after reading, and cursors read its epochs. */
   private void publish(ReplicatedState next) {
-
-    state = next;
-    if (stagedWrites == null) {
-      checkpointableState = next;
+    synchronized (this) {
+      next.horizonTid = Math.max(next.horizonTid, state.horizonTid);
+      state = next;
+      if (stagedWrites == null) {
+        checkpointableState = next;
+      }
     }
 
     unpublishedChanges.forEach(change -> tail.append(change.tid(), change.invalidation()));

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitCount a counter of the applied commits, which all members share
  * @param horizonTid the oldest readable snapshot
  * @param historyFloorTid its loads of older snapshots ask other servers, after a store copy
+ * @param lacksDiskSpace whether it counts as having no room for commits; false on release 0.4
  * @param copy null unless it is receiving a store copy
  * @param historySeconds how far back its own history reaches, not counting downtime
  * @param historyBytes the part of {@code storeBytes} that superseded versions hold
@@ -63,6 +64,7 @@ public record ServerStatus(
     Map<String, Long> clientCountsBySite,
     List<MemberLag> memberLags,
     long historyFloorTid,
+    boolean lacksDiskSpace,
     @Nullable CopyStatus copy) {
   public static final String COMMAND = "status";
 

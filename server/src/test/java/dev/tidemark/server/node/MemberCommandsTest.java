@@ -48,6 +48,7 @@ class MemberCommandsTest {
         Map.of(),
         List.of(),
         0,
+        false,
         null);
   }
 }

@@ -32,6 +32,7 @@ final class ServerDisk {
   private StoredState state;
   private final MemoryDisk log;
   private MemoryDisk marker;
+  private long storeCapacityBytes = DISK_BYTES;
   private long fullEndNanos;
   private long blockedEndNanos;
   private long slowEndNanos;
@@ -83,7 +84,16 @@ final class ServerDisk {
   }
 
   DiskSpace getSpace() {
-    return new DiskSpace(simulator.getNanos() < fullEndNanos ? 0 : DISK_BYTES, DISK_BYTES);
+    long freeBytes =
+        storeCapacityBytes == DISK_BYTES
+            ? DISK_BYTES
+            : Math.max(0, storeCapacityBytes - state.getStore().getSizeBytes());
+    return new DiskSpace(simulator.getNanos() < fullEndNanos ? 0 : freeBytes, DISK_BYTES);
+  }
+
+  /** Makes the reported free space shrink as the object store grows. No write fails for that. */
+  void setStoreCapacity(long capacityBytes) {
+    storeCapacityBytes = capacityBytes;
   }
 
   /** Reports no free space. In addition, log writes may wait for space, or no file may grow. */

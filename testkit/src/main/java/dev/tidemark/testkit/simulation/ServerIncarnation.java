@@ -182,6 +182,11 @@ final class ServerIncarnation implements LogListener {
   }
 
   @Override
+  public boolean canApply(byte[] entry) {
+    return !process.isAlive() || core.canApply(entry);
+  }
+
+  @Override
   public void apply(LogPosition position, byte[] entry) {
     if (process.isAlive()) {
       cluster.logMonitor.checkEntry(process.name, position, entry);
@@ -218,7 +223,7 @@ final class ServerIncarnation implements LogListener {
 
   @Override
   public boolean hasDiskSpace() {
-    return disk.getSpace().freeBytes() > 0;
+    return disk.getSpace().freeBytes() > cluster.settings.minFreeBytes();
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ final class SimulatedCluster {
   private boolean historyChanged;
 
   SimulatedCluster(Simulator simulator) {
+    this(simulator, UnaryOperator.identity());
+  }
+
+  SimulatedCluster(Simulator simulator, UnaryOperator<ServerSettings> settingsAdjuster) {
     this.simulator = simulator;
     Scenario scenario = simulator.scenario;
     history = new TrueHistory(simulator);
@@ -57,7 +62,7 @@ final class SimulatedCluster {
     databaseId = createId();
     clusterId = databaseId;
     network = new SimulatedNetwork(simulator);
-    settings = scenario.createServerSettings(simulator.random);
+    settings = settingsAdjuster.apply(scenario.createServerSettings(simulator.random));
     simulator.trace(settings::toString);
     int hostCount = scenario.kind() == RunKind.MEMBERSHIP ? HOST_COUNT : scenario.serverCount();
     servers =

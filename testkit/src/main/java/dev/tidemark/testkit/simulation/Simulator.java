@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +66,15 @@ final class Simulator {
   }
 
   Simulator(long seed, boolean collectsGarbage, @Nullable Consumer<String> trace) {
+    this(seed, random -> Scenario.create(random, new SeededRandom(~seed), collectsGarbage), trace);
+  }
+
+  Simulator(
+      long seed,
+      Function<SeededRandom, Scenario> scenarioFactory,
+      @Nullable Consumer<String> trace) {
     this.random = new SeededRandom(seed);
-    this.scenario = Scenario.create(random, new SeededRandom(~seed), collectsGarbage);
+    this.scenario = scenarioFactory.apply(random);
     this.trace = trace;
   }
 
