@@ -27,3 +27,34 @@ Apply can skip a merge only if the log says so, which takes a new command.
 `smallWritesAreRefusedOrAppliedWhenAllAreVotedBeforeAMergeOfADamagedBlockStarts`.
 
 With 241 objects of a word index damaged in both copies, `index rebuild` made the collection writable again, and `gc` deleted the damaged map.
+
+## Second attempt
+
+**Built:** the vote evaluates a write of 4 MiB or more on a private cache, and discards the result (`experiments/evaluating-vote/changes.patch`, run on the commit
+"Copy the store instead of replaying a commit above the heap"). One server with `-Xmx1g`, on a busy host:
+
+| Load | Without | With |
+|---|---|---|
+| A damaged block, then commits of 16 MB | The server stops | The vote is refused, and the server runs |
+| A damaged block, then 15 concurrent commits of 3 MB | Not run | The server stops, and does not start |
+| No damage, 12 commits of 16 MB: seconds, in three alternating runs | 13.4, 10.0, 9.5 | 12.9, 12.8, 11.4 |
+| The same: seconds of the server's CPU | 18.8, 16.1, 15.1 | 18.2, 18.0, 17.1 |
+| The same: results that one vote holds on the heap | None | 17 to 102 MiB |
+
+**Not adopted.** It does not cover bulk loads, which have the second shape. And it needs up to 102 MiB outside the pool for every such commit, which can end a server with
+`-Xmx256m` without any fault. The spill file would avoid that, but a vote would then wait on a full disk instead of being refused.
+
+## What no design can remove
+
+Let commit C be acknowledged. Its result depends on a stored object B, a block here or a leaf in bug 9, and it decides the OIDs of later objects. Suppose that every server
+crashes before its store has C on the device, and that every copy of B is then found damaged.
+
+1. C cannot be evaluated, because B's content exists nowhere: the log has operations, not results.
+2. No check at the vote helps, because B was intact then.
+3. Skipping C loses an acknowledged commit. Skipping only the step that needs B gives other OIDs than the first evaluation gave, so clients' caches and backups would hold other objects
+   under the same cluster ID.
+4. The servers' files are the same as in a run in which C was never acknowledged, so no server can tell that skipping is safe.
+
+So a server may continue only as a new cluster, with the loss accepted, which is what `member recover` does. Avoiding this takes a log of results, or a sync of the store before each
+acknowledgment. The proof does not cover a C that no server has ever applied. Skipping that one safely needs a durable statement from every member that its present process received C and
+failed, and so does not work while a member is down. That protocol is not built.
