@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the primary's position with the last one that each member reported. Thread-safe. */
 final class LagTracker {
-  /**
-   * @param currentMicros a time at which the member had every commit, in the units of TIDs
-   */
-  private record Report(String site, long commitCount, long currentMicros) {}
+  /** The {@code primaryTerm} of any other server than the primary. */
+  static final long NO_TERM = -1;
 
-  private final Map<Integer, Report> reportsByMemberId = new HashMap<>();
+  /** A time, in the units of TIDs, at which a member had every commit that this server had. */
+  private record Match(long primaryTerm, long micros) {}
+
+  private final Map<Integer, ServerStatus> statusesByMemberId = new HashMap<>();
+  private final Map<Integer, Match> matchesByMemberId = new HashMap<>();
   private final Map<Integer, MemberLag> lagsByMemberId = new HashMap<>();
 
   /**
@@ -22,28 +24,45 @@ final class LagTracker {
    * @param status null if the member did not answer
    * @param commitCount the primary's, read after the request
    * @param nowMicros the later of the time and the primary's last TID
+   * @param primaryTerm the term that this server leads and has applied an entry of, or {@link
+   *     #NO_TERM}
    */
   synchronized void recordStatus(
-      int memberId, @Nullable ServerStatus status, long commitCount, long nowMicros) {
-    Report report = reportsByMemberId.get(memberId);
-    if (status != null) {
-      // On an idle cluster, the last TID alone would overstate the age of the next commit.
-      long earlierMicros =
-          report == null || status.commitCount() < report.commitCount()
-              ? 0
-              : report.currentMicros();
-      report =
-          new Report(
-              status.site(), status.commitCount(), Math.max(earlierMicros, status.lastTid()));
+      int memberId,
+      @Nullable ServerStatus status,
+      long commitCount,
+      long nowMicros,
+      long primaryTerm) {
+    ServerStatus previous = statusesByMemberId.get(memberId);
+    ServerStatus latest = status == null ? previous : status;
+    if (latest == null) {
+      return;
     }
-    if (report != null) {
-      long lagCommits = Math.max(0, commitCount - report.commitCount());
-      long currentMicros = lagCommits == 0 ? nowMicros : report.currentMicros();
-      long lagMillis = Math.ceilDiv(Math.max(0, nowMicros - currentMicros), 1000);
-      reportsByMemberId.put(
-          memberId, new Report(report.site(), report.commitCount(), currentMicros));
-      lagsByMemberId.put(memberId, new MemberLag(memberId, report.site(), lagCommits, lagMillis));
+    statusesByMemberId.put(memberId, latest);
+    long lagCommits = Math.max(0, commitCount - latest.commitCount());
+    if (lagCommits == 0) {
+      matchesByMemberId.put(memberId, new Match(primaryTerm, nowMicros));
+    } else if (previous != null && latest.commitCount() < previous.commitCount()) {
+      matchesByMemberId.remove(memberId);
     }
+    long lagMicros =
+        lagCommits == 0 ? 0 : nowMicros - getCurrentMicros(memberId, latest, primaryTerm);
+    lagsByMemberId.put(
+        memberId,
+        new MemberLag(
+            memberId, latest.site(), lagCommits, Math.ceilDiv(Math.max(0, lagMicros), 1000)));
+  }
+
+  /**
+   * Returns a time at which the member had every commit. On an idle cluster, its last TID alone
+   * would overstate the age of the next commit. A match counts only within the term in which this
+   * server was the primary: otherwise this server may have lacked commits itself.
+   */
+  private long getCurrentMicros(int memberId, ServerStatus status, long primaryTerm) {
+    Match match = matchesByMemberId.get(memberId);
+    return match != null && primaryTerm != NO_TERM && match.primaryTerm() == primaryTerm
+        ? Math.max(match.micros(), status.lastTid())
+        : status.lastTid();
   }
 
   synchronized MemberLag getLag(int memberId) {

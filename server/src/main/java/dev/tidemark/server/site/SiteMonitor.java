@@ -75,7 +75,7 @@ public final class SiteMonitor implements AutoCloseable {
   private void checkMembers(Supplier<ServerStatus> ownStatus) {
     try {
       if (isActive()) {
-        Collection<ServerStatus> peers = fetchStatuses();
+        Collection<ServerStatus> peers = fetchStatuses(ownStatus.get());
         placement.findSuccessor(ownStatus.get(), peers).ifPresent(this::transferPrimary);
       }
     } catch (RuntimeException failure) {
@@ -84,7 +84,7 @@ public final class SiteMonitor implements AutoCloseable {
   }
 
   /** Each answer is compared at once, so that a silent member does not add to another's lag. */
-  private Collection<ServerStatus> fetchStatuses() {
+  private Collection<ServerStatus> fetchStatuses(ServerStatus self) {
     Collection<ServerStatus> statuses = new ConcurrentLinkedQueue<>();
     try (ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Member peer : node.listPeers()) {
@@ -96,7 +96,10 @@ public final class SiteMonitor implements AutoCloseable {
                   peer.id(),
                   answer.stream().findAny().orElse(null),
                   state.getCommitCount(),
-                  Math.max(state.getLastTid(), Tids.fromInstant(node.clock().instant())));
+                  Math.max(state.getLastTid(), Tids.fromInstant(node.clock().instant())),
+                  self.primary() && self.term() == state.getPosition().term()
+                      ? self.term()
+                      : LagTracker.NO_TERM);
               statuses.addAll(answer);
             });
       }
