@@ -24,6 +24,7 @@ final class BulkDelete<T, K> {
 
   private final ObjectDatabase database;
   private final IndexQuery<T, K, ?> query;
+  private final JobOutcome outcome = new JobOutcome(LABEL, "Call it again to delete the rest");
 
   /** Where the first pass continues. One thread at a time uses it. */
   private @Nullable IndexEntry<T, K> lastEntry;
@@ -35,6 +36,10 @@ final class BulkDelete<T, K> {
 
   /** Returns the number of deleted members. */
   long deleteMembers(BatchWorkers workers, @Nullable Consumer<JobProgress> listener) {
+    return outcome.runJob(() -> runPasses(workers, listener));
+  }
+
+  private long runPasses(BatchWorkers workers, @Nullable Consumer<JobProgress> listener) {
     // Only this thread can refuse a call inside a transaction, and must do so before any commit.
     database.execute(query::copyToSnapshot);
     database.getClient().beginLatest().close();
@@ -66,12 +71,15 @@ final class BulkDelete<T, K> {
     for (int next = 0; next < chunk.oids().length; ) {
       long[] oids = Arrays.copyOfRange(chunk.oids(), next, chunk.oids().length);
       MemberBatch batch =
-          database.run(
-              transaction -> {
-                MemberBatch.prepareTransaction(transaction, LABEL);
-                return deletePrefix(
-                    transaction, oids, member -> member.startTid() <= chunk.snapshotTid());
-              });
+          outcome.commitBatch(
+              () ->
+                  database.run(
+                      transaction -> {
+                        MemberBatch.prepareTransaction(transaction, LABEL);
+                        return deletePrefix(
+                            transaction, oids, member -> member.startTid() <= chunk.snapshotTid());
+                      }),
+              MemberBatch::changedCount);
       next += batch.visitedCount();
       progress.addBatch(batch.changedCount(), batch.changedCount());
     }
@@ -81,17 +89,20 @@ final class BulkDelete<T, K> {
   private boolean deleteFirstPage(ProgressReporter progress) {
     record Step(int deletedCount, boolean hasMore) {}
     Step step =
-        database.run(
-            transaction -> {
-              MemberBatch.prepareTransaction(transaction, LABEL);
-              List<IndexEntry<T, K>> entries = listEntries(transaction, null);
-              long[] oids = listOids(entries);
-              MemberBatch batch = deletePrefix(transaction, oids, _ -> true);
-              return new Step(
-                  batch.changedCount(),
-                  entries.size() == MemberBatch.MAX_MEMBER_COUNT
-                      || batch.visitedCount() < oids.length);
-            });
+        outcome.commitBatch(
+            () ->
+                database.run(
+                    transaction -> {
+                      MemberBatch.prepareTransaction(transaction, LABEL);
+                      List<IndexEntry<T, K>> entries = listEntries(transaction, null);
+                      long[] oids = listOids(entries);
+                      MemberBatch batch = deletePrefix(transaction, oids, _ -> true);
+                      return new Step(
+                          batch.changedCount(),
+                          entries.size() == MemberBatch.MAX_MEMBER_COUNT
+                              || batch.visitedCount() < oids.length);
+                    }),
+            Step::deletedCount);
     if (step.deletedCount() == 0) {
       return false;
     }

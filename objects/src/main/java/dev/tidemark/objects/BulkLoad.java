@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class BulkLoad<T> {
   private final ObjectDatabase database;
   private final IndexedCollection<T> collection;
   private final @Nullable Index<T, ?, ?> identityIndex;
-  private final LongAdder insertedCount = new LongAdder();
+  private final JobOutcome outcome;
 
   /** Only the thread that reads the stream uses it. */
   private long takenCount;
@@ -48,17 +47,25 @@ final class BulkLoad<T> {
     this.database = database;
     this.collection = collection;
     this.identityIndex = identityIndex;
+    outcome =
+        new JobOutcome(
+            identityIndex == null ? "insertAll" : "insertAbsent",
+            "Call insertAbsent with the same values to insert the rest");
   }
 
   /** Returns the number of inserted members. */
   long insertValues(Iterator<? extends T> values, BatchWorkers workers) {
+    return outcome.runJob(() -> insertBatches(values, workers));
+  }
+
+  private long insertBatches(Iterator<? extends T> values, BatchWorkers workers) {
     // Only this thread can refuse a call inside a transaction, and must do so before any commit.
     Batch<T> first = takeBatch(values);
     if (first != null) {
       insertBatch(first);
       workers.<Batch<T>>processBatches(() -> takeBatch(values), this::insertBatch);
     }
-    return insertedCount.sum();
+    return outcome.getSavedCount();
   }
 
   private @Nullable Batch<T> takeBatch(Iterator<? extends T> values) {
@@ -75,9 +82,11 @@ final class BulkLoad<T> {
     for (int next = 0; next < values.size(); ) {
       Batch<T> remaining =
           new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
-      Result result = database.run(transaction -> insertPrefix(transaction, remaining));
+      Result result =
+          outcome.commitBatch(
+              () -> database.run(transaction -> insertPrefix(transaction, remaining)),
+              Result::insertedCount);
       next += result.valueCount();
-      insertedCount.add(result.insertedCount());
       // A slightly smaller batch rarely needs a second transaction.
       long batchBytes = BatchWorkers.TARGET_COMMIT_BYTES * 7L / 8;
       long fittingCount = batchBytes * result.valueCount() / (result.sizeBytes() + 1);

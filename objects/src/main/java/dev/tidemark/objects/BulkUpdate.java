@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.value.Decoded;
@@ -18,6 +19,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One call of {@link IndexedCollection#updateAll}.
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * thread or process makes them. Threads with different ranges share no written object.
  */
 final class BulkUpdate<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(BulkUpdate.class);
+
   /** Ranges start small and grow, so that a small collection also uses every thread. */
   private static final int FIRST_RANGE_SIZE = 16;
 
@@ -61,6 +66,7 @@ final class BulkUpdate<T> {
   private final String jobName;
   private final BiFunction<ObjectSnapshot, T, T> function;
   private final String label;
+  private final JobOutcome outcome;
 
   /**
    * Whether several results are written together, after one lookup of their unique keys. A function
@@ -99,6 +105,9 @@ final class BulkUpdate<T> {
     this.jobName = TaskDirectory.checkName("jobName", jobName);
     this.function = Objects.requireNonNull(function, "function");
     label = "job " + jobName;
+    outcome =
+        new JobOutcome(
+            "updateAll", "Call it again with the same job name, " + jobName + ", to resume");
   }
 
   /** Returns false if there is no such job. */
@@ -114,8 +123,12 @@ final class BulkUpdate<T> {
     return job.isPresent();
   }
 
-  /** Returns the number of members that all calls of the job have changed. */
+  /** Returns the number of members that all calls have changed, or 0 if the job was finished. */
   long updateMembers(BatchWorkers workers, @Nullable Consumer<JobProgress> listener) {
+    return outcome.runJob(() -> updateRanges(workers, listener));
+  }
+
+  private long updateRanges(BatchWorkers workers, @Nullable Consumer<JobProgress> listener) {
     Ref<Job> reference =
         TaskDirectory.explainDenial(
             "updateAll", "update the pages of a query in your own transactions", this::openJob);
@@ -124,10 +137,16 @@ final class BulkUpdate<T> {
     ProgressReporter progress =
         new ProgressReporter(
             listener, () -> wasFinished ? 0 : database.read(collection::countMembers));
+    if (wasFinished && job.unassigned().visitedCount() > 0) {
+      LOG.warn(
+          "The job {} had already finished, so updateAll changes nothing. To apply a function again, choose another name or call deleteJob",
+          jobName);
+    }
     while (true) {
       raiseCounts(progress, reference);
       if (job.unassigned().isFinished() && job.ranges().isEmpty()) {
-        return progress.reportEnd();
+        long changedCount = progress.reportEnd();
+        return wasFinished ? 0 : changedCount;
       }
       // They are of an interrupted call, or of a concurrent one.
       Deque<Ref<Range>> openRanges = new ArrayDeque<>(job.ranges());
@@ -215,11 +234,15 @@ final class BulkUpdate<T> {
     record Step(MemberBatch batch, boolean isLast) {}
     for (boolean isFinished = false; !isFinished; ) {
       Step step =
-          database.run(
-              transaction -> {
-                MemberBatch batch = updateBatch(transaction, range);
-                return new Step(batch, transaction.find(range).map(Range::isFinished).orElse(true));
-              });
+          outcome.commitBatch(
+              () ->
+                  database.run(
+                      transaction -> {
+                        MemberBatch batch = updateBatch(transaction, range);
+                        return new Step(
+                            batch, transaction.find(range).map(Range::isFinished).orElse(true));
+                      }),
+              saved -> saved.batch().changedCount());
       progress.addBatch(step.batch().visitedCount(), step.batch().changedCount());
       isFinished = step.isLast();
     }
@@ -264,7 +287,7 @@ final class BulkUpdate<T> {
       Result result;
       try {
         result = computeResult(member);
-      } catch (RuntimeException failure) {
+      } catch (Exception failure) { // Kotlin and Lombok throw undeclared checked exceptions.
         throw describeFailure(member.oid(), failure);
       }
       if (result == null) {
@@ -300,7 +323,10 @@ final class BulkUpdate<T> {
       Decoded previous = transaction.recordRead(database.codec.decodeObject(member.oid(), data));
       T value = collection.castMember(previous.value());
       T result = Objects.requireNonNull(function.apply(transaction, value), "function's result");
-      if (result.equals(value)) {
+      // The function may have changed a mutable value in place.
+      Decoded stored =
+          previous.immutable() ? previous : database.codec.decodeObject(member.oid(), data);
+      if (result.equals(stored.value())) {
         return null;
       }
       ObjectWriter writer = MemberWriter.createForObject(transaction, member);
@@ -312,9 +338,13 @@ final class BulkUpdate<T> {
     }
   }
 
-  private RuntimeException describeFailure(long oid, RuntimeException failure) {
-    return failure instanceof UnavailableException || failure instanceof SnapshotTooOldException
-        ? failure
+  /** An outage, an expired snapshot or an interrupt is no failure of the member. */
+  private RuntimeException describeFailure(long oid, Exception failure) {
+    return failure instanceof TidemarkException cause
+            && (cause instanceof UnavailableException
+                || cause instanceof SnapshotTooOldException
+                || cause.getCause() instanceof InterruptedException)
+        ? cause
         : new MemberUpdateException(jobName, oid, failure);
   }
 

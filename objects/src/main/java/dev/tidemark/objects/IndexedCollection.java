@@ -79,6 +79,7 @@ public final class IndexedCollection<T> {
    * of the values that it has read may be members; {@link #insertAbsent} can resume such a load.
    *
    * @throws UniqueViolationException if a member or another value has the unique key of a value
+   * @throws IncompleteJobException if an outage, interrupt or refusal follows saved values
    */
   public long insertAll(Stream<? extends T> values) {
     return new BulkLoad<>(database, this, null)
@@ -107,11 +108,12 @@ public final class IndexedCollection<T> {
    * member is not written. Call it outside any transaction.
    *
    * <p>The database stores the progress under {@code jobName}. After any failure, a call from any
-   * process resumes the job, and a finished one does nothing. One result is saved for each member
-   * that existed when the job began, and at most one for a later member. <b>{@code function} runs
-   * on several threads, and again for a member whose transaction is repeated.</b>
+   * process resumes the job, and a call of a finished one returns 0. One result is saved for each
+   * member that existed when the job began, and at most one for a later member. <b>{@code function}
+   * runs on several threads, and again for a member whose transaction is repeated.</b>
    *
    * @throws MemberUpdateException if {@code function} throws, or its result cannot be stored
+   * @throws IncompleteJobException if an outage, interrupt or refusal follows saved results
    */
   public long updateAll(String jobName, UnaryOperator<T> function) {
     return new BulkUpdate<T>(database, this, jobName, function)
@@ -248,7 +250,8 @@ public final class IndexedCollection<T> {
     }
     startRebuildIfUnprotected();
     database.execute(transaction -> admin.openLifecycle(transaction).startMemberCount());
-    admin.finishBuilds(StoredCollection.MEMBER_COUNT_NAME::equals);
+    JobOutcome.runRemainingSteps(
+        "buildMemberCount", () -> admin.finishBuilds(StoredCollection.MEMBER_COUNT_NAME::equals));
   }
 
   /** Reverses {@link #buildMemberCount}, and returns false if there is no such count. */
@@ -292,9 +295,13 @@ public final class IndexedCollection<T> {
     }
     startRebuildIfUnprotected();
     defineIndex(index);
-    admin.finishBuilds(index.name::equals);
-    // Throws if a concurrent call has dropped it.
-    var _ = database.read(snapshot -> select(snapshot, index));
+    JobOutcome.runRemainingSteps(
+        "buildIndex",
+        () -> {
+          admin.finishBuilds(index.name::equals);
+          // Throws if a concurrent call has dropped it.
+          var _ = database.read(snapshot -> select(snapshot, index));
+        });
   }
 
   /**
@@ -311,7 +318,7 @@ public final class IndexedCollection<T> {
    */
   public void rebuildIndexes() {
     database.execute(this::startRebuild);
-    admin.finishBuilds();
+    JobOutcome.runRemainingSteps("rebuildIndexes", admin::finishBuilds);
   }
 
   /**

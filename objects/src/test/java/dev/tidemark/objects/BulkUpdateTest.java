@@ -129,7 +129,7 @@ class BulkUpdateTest {
     assertThat(cold.getClient().getStatistics().readRequestCount()).isLessThan(ITEM_COUNT / 5);
     assertThat(reports).extracting(JobProgress::totalCount).containsOnly((long) ITEM_COUNT);
     assertThat(reports).extracting(JobProgress::visitedCount).isSorted().endsWith(3000L);
-    assertThat(items.updateAll("increment", Item::increment)).isEqualTo(ITEM_COUNT);
+    assertThat(items.updateAll("increment", Item::increment)).isZero();
     assertUpdateCount(1);
 
     assertThat(items.deleteJob("increment")).isTrue();
@@ -173,12 +173,24 @@ class BulkUpdateTest {
   void twoCallsAndAnotherWriterLoseAndRepeatNothing() {
     insertItems();
     IndexedCollection<Item> other = openItems(SERVER.openDatabase(Item.class), name);
+    // Both calls start before the job ends, because a call of a finished job returns 0.
+    List<CompletableFuture<Boolean>> starts =
+        List.of(new CompletableFuture<>(), new CompletableFuture<>());
     List<CompletableFuture<Long>> calls =
-        List.of(items, other).stream()
-            .map(
-                each ->
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
                     CompletableFuture.supplyAsync(
-                        () -> each.updateAll("increment", Item::increment),
+                        () ->
+                            List.of(items, other)
+                                .get(index)
+                                .updateAll(
+                                    "increment",
+                                    item -> {
+                                      starts.get(index).complete(true);
+                                      starts.get(1 - index).join();
+                                      return item.increment();
+                                    }),
                         task -> new Thread(task).start()))
             .toList();
     for (int number = 0; number < ITEM_COUNT; number += 30) {
@@ -211,7 +223,8 @@ class BulkUpdateTest {
                       }
                       return item.increment();
                     }))
-        .isInstanceOf(CommitOutcomeUnknownException.class);
+        .isInstanceOf(IncompleteJobException.class)
+        .hasCauseInstanceOf(CommitOutcomeUnknownException.class);
 
     assertThat(items.updateAll("increment", Item::increment)).isEqualTo(ITEM_COUNT);
     assertUpdateCount(1);

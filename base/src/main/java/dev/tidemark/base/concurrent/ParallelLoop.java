@@ -20,7 +20,7 @@ public record ParallelLoop(Executor executor, int maxThreadCount) {
 
   /**
    * Calls {@code body} with each index in {@code [0, count)}. After an exception it skips the
-   * remaining indexes, waits for the running ones and throws it.
+   * remaining indexes, waits for the running ones and throws it, also an undeclared checked one.
    */
   public void forEachIndex(int count, IntConsumer body) {
     if (count <= 1 || maxThreadCount == 1) {
@@ -54,11 +54,15 @@ public record ParallelLoop(Executor executor, int maxThreadCount) {
     void runAndWait() {
       runIterations();
       finishedIterations.acquireUninterruptibly(count);
-      switch (failure.get()) {
-        case RuntimeException exception -> throw exception;
-        case Error error -> throw error;
-        case null, default -> {}
+      Throwable first = failure.get();
+      if (first != null) {
+        Execution.<RuntimeException>throwUndeclared(first);
       }
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Throwable> void throwUndeclared(Throwable thrown) throws E {
+      throw (E) thrown;
     }
 
     private void runIterations() {
@@ -69,7 +73,7 @@ public record ParallelLoop(Executor executor, int maxThreadCount) {
           if (failure.get() == null) {
             body.accept(index);
           }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
           failure.compareAndSet(null, e);
         }
       }

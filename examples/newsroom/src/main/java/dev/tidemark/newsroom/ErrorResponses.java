@@ -4,6 +4,7 @@ import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.objects.IncompleteJobException;
 import dev.tidemark.objects.InvalidPageTokenException;
 import dev.tidemark.objects.UniqueViolationException;
 import dev.tidemark.protocol.ErrorCode;
@@ -42,6 +43,12 @@ class ErrorResponses {
   /** Nothing was saved, so the caller may repeat the request. */
   @ExceptionHandler
   ProblemDetail handleOutage(UnavailableException failure) {
+    return describeFailure(HttpStatus.SERVICE_UNAVAILABLE, failure);
+  }
+
+  /** A part of the job is saved, and the same request resumes it. */
+  @ExceptionHandler
+  ProblemDetail handleIncompleteJob(IncompleteJobException failure) {
     return describeFailure(HttpStatus.SERVICE_UNAVAILABLE, failure);
   }
 
