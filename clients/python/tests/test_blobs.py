@@ -8,6 +8,7 @@ import stat
 import tempfile
 import time
 from contextlib import closing
+from operator import methodcaller
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,7 @@ from ZODB.POSException import ConflictError, UndoError, Unsupported
 from ZODB.tests.hexstorage import HexStorage
 
 from tidemark_zodb import TidemarkStorage
+from tidemark_zodb.scans import PinnedSnapshot
 
 CONTENT = random.Random(1).randbytes(3_000_000)
 
@@ -310,3 +312,16 @@ def test_agent_serves_without_a_usable_default_blob_directory(deployment):
     deployment.start_agent()
     with open_database(deployment) as database, database.transaction() as connection:
         connection.root()["value"] = 1
+
+
+def test_small_blobs_leave_the_commit_after_32_mib(deployment):
+    """Otherwise 17,000 of them exceed the limit of a commit."""
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["blobs"] = [Blob(CONTENT[: 16 << 10]) for _ in range(2100)]
+        assert all(read_blob(blob) == CONTENT[: 16 << 10] for blob in root["blobs"][::50])
+        with closing(PinnedSnapshot(database.storage._pool.endpoint)) as snapshot:
+            request = methodcaller("list_commits", 0, snapshot.tid, False, snapshot.token)
+            labels = [commit.details.label for commit in snapshot.pool.call(request)]
+        assert labels.count("tidemark blob chunks") == 2100 - 2048

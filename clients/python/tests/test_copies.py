@@ -21,6 +21,7 @@ from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
+from tidemark_zodb.agent import AgentConnection
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
@@ -334,3 +335,19 @@ def test_copy_keeps_unused_oids_and_reports_missing_blob_files(deployment, sourc
         export_file_storage(storage, path, str(tmp_path / "export"))
     with closing(FileStorage(path)) as export:
         assert all(record.data for each in export.iterator() for record in each)
+
+
+def test_copy_claims_all_reserved_oids_at_once(deployment, source, monkeypatch):
+    """A new primary delays each claim of a higher reserved OID by 3.3 s."""
+    storage = TidemarkStorage(deployment.socket_path)
+    storage.copyTransactionsFrom(source.storage)
+    add_page(source, "news")
+    claimed_oids, claim_oids = [], AgentConnection.claim_oids
+
+    def record_claim(connection, oid):
+        claimed_oids.append(oid)
+        claim_oids(connection, oid)
+
+    monkeypatch.setattr(AgentConnection, "claim_oids", record_claim)
+    copy_incrementally(source.storage, storage)
+    assert max(claimed_oids, default=0) >= 2**28

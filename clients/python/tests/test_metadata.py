@@ -4,6 +4,7 @@ from contextlib import closing
 
 import pytest
 import ZODB
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.POSException import StorageError
@@ -64,3 +65,15 @@ class TestMetadata:
             (entry,) = copy.history(z64)
         assert entry["user_name"] == entry["description"] == text[: 65_535 // 4]
         assert "request" not in entry
+
+
+@expected_failure(bug=703, message="The current revision's user is lost")
+def test_current_revision_keeps_them_after_a_restore(deployment):
+    with open_database(deployment, timeout=60) as database:
+        commit_change(database, "editor")
+        deployment.create_backup()
+        deployment.restore_backup()
+        deployment.restart_agent()
+        (entry,) = database.history(z64)
+    assert "tidemark_expired" in entry or entry["user_name"], "It looks like an anonymous commit"
+    assert entry["user_name"] == "editor", "The current revision's user is lost"

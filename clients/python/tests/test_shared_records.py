@@ -5,6 +5,7 @@ import shutil
 import signal
 import stat
 import time
+from contextlib import suppress
 
 import pytest
 import ZODB
@@ -12,7 +13,13 @@ from helpers import call_in_child, open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.utils import maxtid, p64
 
-from tidemark_zodb import UnavailableError, agent, shared_records, transport
+from tidemark_zodb import (
+    CommitOutcomeUnknownError,
+    UnavailableError,
+    agent,
+    shared_records,
+    transport,
+)
 from tidemark_zodb.agent import NO_SNAPSHOT, VoteOptions, Write
 from tidemark_zodb.metadata import CommitDetails
 from tidemark_zodb.records import decode_record, encode_record
@@ -231,3 +238,37 @@ def test_snapshot_is_pinned_again_and_a_mount_is_noticed(deployment, long_grants
         ZODB.DB(None, databases=database.databases, database_name="other")
         manager.begin()
         assert RevisionReader(database.storage._pool).load_state().is_mounted
+
+
+def test_processor_that_reorders_loads_uses_the_socket(
+    deployment, long_grants, opcodes, monkeypatch
+):
+    monkeypatch.setattr("platform.machine", lambda: "aarch64")
+    with open_database(deployment) as database:
+        write_page(database, 1)
+        root = open_connection(database)[1]
+        assert reload_page(root) == 1
+        opcodes.clear()
+        assert (reload_page(root), bytes(opcodes)) == (1, agent._LOAD)
+
+
+def test_fault_in_the_table_loses_no_invalidation(deployment, monkeypatch):
+    """A store beyond the end of a truncated file faults like one on a full btrfs."""
+    monkeypatch.setattr(shared_records, "_map_table", lambda *_: None)
+    with open_database(deployment, timeout=0) as database:
+        writer_manager, writer_root = open_connection(database)
+        with writer_manager:
+            # The slot of the last one lies beyond the file's first page.
+            writer_root["pages"] = pages = [PersistentMapping(value=1) for _ in range(1000)]
+        manager, root = open_connection(database)
+        page = max(root["pages"], key=lambda each: each._p_oid)
+        assert page["value"] == 1
+        max(pages, key=lambda each: each._p_oid)["value"] = 2
+        path = deployment.socket_path + ".records"
+        os.chmod(path, 0o600)
+        os.truncate(path, 4096)
+        with suppress(CommitOutcomeUnknownError):
+            writer_manager.commit()
+        manager.begin()
+        with suppress(UnavailableError):
+            assert page["value"] == 2

@@ -250,3 +250,29 @@ class TestUnwrappedDatabase:
                 connection.root()["count"] = Length(1)
             demo.cacheMinimize()
             assert open_connection(demo)[1]["count"]() == 1
+
+
+@pytest.mark.parametrize("field", ["user", "description", "extension"])
+def test_wrapper_that_encrypts_metadata_is_not_bypassed(shared_deployment, field):
+    class EncryptingStorage(HexStorage):
+        def __init__(self, base):
+            super().__init__(base)
+            self.tpc_begin = self.begin_encrypted
+
+        def begin_encrypted(self, transaction, *arguments):
+            ciphertext = repr(getattr(transaction, field)).encode().hex().encode()
+            setattr(transaction, field, {"all": ciphertext} if field == "extension" else ciphertext)
+            self.base.tpc_begin(transaction, *arguments)
+
+    class InstanceEncryptingStorage(EncryptingStorage, InstanceWrappingStorage):
+        pass
+
+    with pytest.raises(Unsupported, match="user, description or extension"):
+        ZODB.DB(EncryptingStorage(TidemarkStorage(shared_deployment.socket_path)))
+    storage = InstanceEncryptingStorage(TidemarkStorage(shared_deployment.socket_path))
+    with closing(ZODB.DB(storage)) as database:
+        with database.transaction() as connection:
+            transaction = connection.transaction_manager.get()
+            setattr(transaction, field, {"key": "secret"} if field == "extension" else "secret")
+            connection.root()["value"] = field
+        assert "secret" not in repr(database.history(z64))

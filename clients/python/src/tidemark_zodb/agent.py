@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import BinaryIO, Final, NamedTuple
 
-from ZODB.POSException import ReadConflictError
+from ZODB.POSException import ConflictError, ReadConflictError
 
 from tidemark_zodb.errors import AgentError, CommitOutcomeUnknownError, UnavailableError
 from tidemark_zodb.metadata import CommitDetails
@@ -52,6 +52,7 @@ _GREETING = b"TMAG\0\0\0\4"
     _PIN,
 ) = (bytes([code]) for code in range(24))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
+_OBJECT_DELETED = 7
 
 _COUNT = struct.Struct(">I")
 _TID = struct.Struct(">q")
@@ -199,8 +200,11 @@ class AgentConnection(Transport):
         """Return the next OIDs that may exist in ``snapshot``, in order; none at the end."""
         return _split_oids(self._call(_LIST_OIDS + first_oid.to_bytes(8, "big") + snapshot))
 
-    def find_commit(self, tid: int, snapshot: bytes) -> CommitDetails:
+    def find_commit(self, tid: int, snapshot: bytes) -> CommitDetails | None:
+        """Return None if no such commit is retained."""
         body = self._call(_FIND_COMMIT + _TID.pack(tid) + snapshot + self._pack_tid_floor())
+        if not body:
+            return None
         label_end = _COUNT.size + _COUNT.unpack_from(body)[0]
         return CommitDetails(body[_COUNT.size : label_end].decode(), body[label_end:])
 
@@ -355,6 +359,7 @@ def _create_error(status: int, body: bytes) -> Exception:
         _UNAVAILABLE: UnavailableError,
         _SNAPSHOT_TOO_OLD: ReadConflictError,
         _DANGLING: DanglingReference,
+        _OBJECT_DELETED: ConflictError,
     }
     error: Exception = error_types.get(status, AgentError)(body.decode())
     return error

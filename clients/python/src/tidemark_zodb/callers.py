@@ -4,12 +4,49 @@ ZODB passes an ``IMVCCStorage`` neither its database nor its connection, and any
 may lie in between. Only the call stack identifies them.
 """
 
+import inspect
 import sys
 from collections.abc import Callable
 from types import FrameType
 from typing import Any, TypeVar
 
-from ZODB.Connection import Connection
+from transaction import Transaction
+from ZODB.Connection import Connection, TmpStore
+from ZODB.DB import DB
+from ZODB.DemoStorage import DemoStorage
+from ZODB.mvccadapter import MVCCAdapterInstance
+
+# The methods that the storage looks for, each with the local variables that it reads. A search for
+# a renamed one would find nothing, and so skip a check without an error.
+_SEARCHED_METHODS = (
+    (Connection, "__init__", {"self"}),
+    (Connection, "afterCompletion", {"self"}),
+    (Connection, "exportFile", {"self", "oids"}),
+    (Connection, "newTransaction", {"self"}),
+    (DB, "__init__", {"self"}),
+    (DemoStorage, "lastTransaction", {"self"}),
+    (MVCCAdapterInstance, "poll_invalidations", {"self"}),
+    (TmpStore, "loadBlob", {"self"}),
+    (Transaction, "commit", {"self"}),
+)
+
+
+def _check_searched_methods() -> None:
+    for owner, method_name, variable_names in _SEARCHED_METHODS:
+        method = inspect.unwrap(getattr(owner, method_name, object))
+        code = getattr(method, "__code__", None)
+        if (
+            code is None
+            or code.co_name != method_name
+            or not variable_names <= {*code.co_varnames, *code.co_cellvars}
+        ):
+            raise ImportError(
+                f"tidemark-zodb needs the Python method {owner.__name__}.{method_name} with the"
+                f" variables {sorted(variable_names)}; install ZODB 6"
+            )
+
+
+_check_searched_methods()
 
 _AFTER_COMPLETION = Connection.afterCompletion.__code__
 

@@ -40,8 +40,6 @@ _INTERNAL_LABELS = frozenset(
 
 
 class CommitDetails(NamedTuple):
-    """Both fields are empty for a commit whose record is no longer retained."""
-
     label: str = ""
     metadata: bytes = b""
 
@@ -80,6 +78,11 @@ def _encode_fields(transaction: TransactionMetaData) -> CommitDetails:
     label = description.decode(errors="replace")[:_MAX_LABEL_CHARACTERS]
     header = _HEADER.pack(_MAGIC, len(user), len(description))
     return CommitDetails(label, header + user + description + transaction.extension_bytes)
+
+
+def create_expired_transaction(serial: bytes) -> TransactionRecord:
+    """Return fields that no reader takes for those of an anonymous commit."""
+    return TransactionRecord(serial, " ", b"", b"(not retained)", {"tidemark_expired": True})
 
 
 def decode_details(details: CommitDetails, tid: int) -> TransactionRecord:

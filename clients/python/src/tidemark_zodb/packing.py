@@ -12,9 +12,10 @@ from tidemark_zodb.agent import MAX_OID, Write
 from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import WriteBuilder
+from tidemark_zodb.errors import AgentError
 from tidemark_zodb.metadata import REFERENCES_LABEL, CommitDetails
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.records import PARSE_ERRORS, encode_record
+from tidemark_zodb.records import encode_record, parse_references
 from tidemark_zodb.revisions import to_revision
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import to_serial
@@ -67,8 +68,13 @@ def pack_database(
         )
         if gc is None and (state.is_mounted or state.is_copying):
             raise StorageError("A mount or a restore has changed the database's state; pack again")
-        while gc is not False and not pool.call(methodcaller("collect_garbage", pack_tid)):
-            pass  # The agent has waited, and is still packing.
+        try:
+            while gc is not False and not pool.call(methodcaller("collect_garbage", pack_tid)):
+                pass  # The agent has waited, and is still packing.
+        except AgentError:
+            # The refusal may be for a record without a list, which the next pack then corrects.
+            commit_state(pool, lambda state: state._replace(has_verified_references=False))
+            raise
 
 
 def _verify_references(
@@ -98,14 +104,13 @@ def _iterate_corrections(
     for oid, version in snapshot.load_versions(snapshot.scan_oids()):
         if (revision := to_revision(version)) is None:
             continue
-        try:
-            references = set(find_references(revision.record))
-        except PARSE_ERRORS as error:
+        found = parse_references(find_references, revision.record)
+        if isinstance(found, Exception):
             raise StorageError(
-                f"The references of object {oid_repr(oid)} are unknown ({error!r}), so nothing was"
+                f"The references of object {oid_repr(oid)} are unknown ({found!r}), so nothing was"
                 " collected; pack through the storage wrapper that wrote it"
-            ) from error
-        references = {target for target in references if target <= MAX_OID}
+            ) from found
+        references = {target for target in found if target <= MAX_OID}
         references.update(filter(None, [revision.blob_oid]))
         stored_references = snapshot.pool.call(methodcaller("load_references", oid, snapshot.token))
         if stored_references is None or references != set(stored_references):

@@ -150,6 +150,10 @@ class CopiedCommit(PendingCommit):
                 f"The source has reached OID {oid_repr(highest_oid)}, but the copy's blobs have"
                 f" the OIDs from {oid_repr(self._state.first_blob_oid)}; copy into a new database"
             )
+        if self._state.first_blob_oid != z64:
+            # After a restart, each higher claim among the reserved OIDs would wait for 3.3 s.
+            last_oid = u64(self._state.first_blob_oid) - 1
+            self._pool.call(lambda connection: connection.claim_oids(last_oid))
         has_blob = any(store.blob_path for store in self.stores.values())
         if has_blob and self._state.first_blob_oid == z64:
             self._pool.call(lambda connection: connection.claim_oids(u64(highest_oid)))
@@ -244,6 +248,9 @@ def copy_transactions(
     else:
         # After an ordinary commit, an incremental source may yield nothing that could be refused.
         _check_is_copying(state)
+        if state.first_blob_oid == z64:
+            # One wait for the pools of a new primary then covers what an earlier run has claimed.
+            pool.call(lambda connection: connection.claim_oids(connection.get_oid_limit() - 1))
     builder = WriteBuilder(pool, transform=transform)
     oids_without_file = set()
     with _open_transactions(source) as transactions:

@@ -9,7 +9,7 @@ from ZODB.POSException import POSKeyError, ReadConflictError
 from ZODB.utils import p64, u64, z64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
-from tidemark_zodb.metadata import CommitDetails, decode_details
+from tidemark_zodb.metadata import CommitDetails, create_expired_transaction, decode_details
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.records import decode_record, find_blob_oid
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
@@ -145,7 +145,7 @@ class RevisionReader:
             start_tid = version[1]
             entry: Revision | Deletion | None = to_revision(version)
             if entry is None:
-                details = self.find_commit(start_tid)
+                details = self.find_commit(start_tid) or CommitDetails()
                 if details.is_collection():
                     return
                 entry = Deletion(decode_details(details, start_tid).tid, start_tid)
@@ -157,9 +157,8 @@ class RevisionReader:
 
     def is_collected(self, oid: bytes, tid: int) -> bool:
         stored_bytes, start_tid, _ = self.load_version(oid, tid)
-        return (
-            stored_bytes is None and start_tid > 0 and self.find_commit(start_tid).is_collection()
-        )
+        details = self.find_commit(start_tid) if stored_bytes is None and start_tid > 0 else None
+        return details is not None and details.is_collection()
 
     def is_deleted_blob_part(self, oid: bytes, deletion_tid: int, state: DatabaseState) -> bool:
         """Return whether the deleted object is known to have held a blob's bytes, not a record."""
@@ -171,14 +170,14 @@ class RevisionReader:
         return False
 
     def find_transaction(self, serial: bytes, start_tid: int) -> TransactionRecord:
-        """Return the transaction of a revision. Its fields are empty unless they are retained."""
+        """Return the transaction of a revision, or one that is marked as expired."""
         for tid in dict.fromkeys((start_tid, to_tid(serial))):
-            transaction = decode_details(self.find_commit(tid), tid)
-            if transaction.tid == serial:
+            details = self.find_commit(tid)
+            if details is not None and (transaction := decode_details(details, tid)).tid == serial:
                 return transaction
-        return TransactionRecord(serial, " ", b"", b"", b"")
+        return create_expired_transaction(serial)
 
-    def find_commit(self, tid: int) -> CommitDetails:
+    def find_commit(self, tid: int) -> CommitDetails | None:
         return self._pool.call(lambda connection: connection.find_commit(tid, self._snapshot))
 
     def load_version(self, oid: bytes, tid: int) -> Version:

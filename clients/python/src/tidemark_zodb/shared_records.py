@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import platform
 import struct
 import time
 import weakref
@@ -153,6 +154,9 @@ class SharedRecords:
 
 def _map_table(socket_path: str, agent_id: int) -> mmap.mmap | None:
     """Return None if this process cannot see the table of ``agent_id``, as in some containers."""
+    # A read needs its loads in program order. Python has no fence, and only x86-64 needs none.
+    if platform.machine() != "x86_64":
+        return None
     try:
         with open(os.path.realpath(socket_path) + ".records", "rb", buffering=0) as file:
             header = file.read(_HEADER.size)

@@ -402,7 +402,7 @@ class TidemarkStorage:
     ) -> None:
         if oid == PROBE_OID:
             self._get_commit(transaction)
-            raise ProbeStored(self._wrapping.applied.transform(data))
+            raise ProbeStored(self._wrapping.applied.transform(data), transaction)
         self._add_store(oid, serial, data, None, transaction)
 
     def storeBlob(

@@ -28,6 +28,8 @@ PROBE_OID = b"tidemark"
 # Compressible, because a compressing wrapper leaves other records unchanged.
 _PROBE_PICKLES = pickle.dumps(PersistentMapping, 3) + pickle.dumps({"data": {0: "0" * 4096}}, 3)
 
+_PROBE_TEXT = "tidemark-zodb wrapper probe"
+
 
 @dataclass
 class _Probe:
@@ -47,9 +49,12 @@ class ProbeTransaction(TransactionMetaData):  # type: ignore[misc,unused-ignore]
 class ProbeStored(Exception):
     """Ends the probe's commit when its record reaches the storage."""
 
-    def __init__(self, record: bytes) -> None:
+    def __init__(self, record: bytes, transaction: TransactionMetaData) -> None:
         super().__init__()
         self.record = record
+        fields = transaction.user, transaction.description, transaction.extension_bytes
+        # Whether a wrapper has encrypted or removed the user, the description or the extension.
+        self.hides_metadata = not all(_PROBE_TEXT in repr(each) for each in fields)
 
 
 def check_snapshots_are_exposed(registered_wrapper: IStorageWrapper | None) -> None:
@@ -91,9 +96,9 @@ def check_connection_is_wrapped(
         " wrappers or none must define new_instance"
     )
     try:
-        record = _store_probe(database.storage)
-        if record is not None:
-            expected_pickles = {record: _PROBE_PICKLES}
+        stored = _store_probe(database.storage)
+        if stored is not None:
+            expected_pickles = {stored.record: _PROBE_PICKLES}
         elif database.storage.isReadOnly():
             expected_pickles = _untransform_samples(database.storage, load_stored_root())
         else:
@@ -108,6 +113,14 @@ def check_connection_is_wrapped(
         raise refusal from error
     if is_bypassed:
         raise refusal
+    if stored is not None and stored.hides_metadata:
+        stored_by_connection = _store_probe(connection._storage)
+        if stored_by_connection is not None and not stored_by_connection.hides_metadata:
+            raise Unsupported(
+                f"The wrapper {type(database.storage).__name__} or one below it transforms a"
+                " transaction's user, description or extension, but connections would bypass its"
+                " tpc_begin; define new_instance in every wrapper"
+            )
 
 
 def check_record_is_pickle(oid: bytes, record: bytes) -> None:
@@ -152,9 +165,9 @@ def _load_probe(storage: IStorage, probe: _Probe) -> bytes:
         _current_probe.reset(token)
 
 
-def _store_probe(storage: IStorage) -> bytes | None:
-    """Return the record that the wrappers of ``storage`` produce, or None if they drop it."""
-    transaction = ProbeTransaction(description="tidemark-zodb wrapper probe")
+def _store_probe(storage: IStorage) -> ProbeStored | None:
+    """Return what the wrappers of ``storage`` produce, or None if they drop the record."""
+    transaction = ProbeTransaction(_PROBE_TEXT, _PROBE_TEXT, {"probe": _PROBE_TEXT})
     is_begun = False
     try:
         storage.tpc_begin(transaction)
@@ -162,7 +175,7 @@ def _store_probe(storage: IStorage) -> bytes | None:
         storage.store(PROBE_OID, z64, _PROBE_PICKLES, "", transaction)
         storage.tpc_vote(transaction)  # A wrapper may buffer its stores.
     except ProbeStored as probe:
-        return probe.record
+        return probe
     except Exception:
         if not storage.isReadOnly():  # A read-only wrapper may refuse the probe itself.
             raise

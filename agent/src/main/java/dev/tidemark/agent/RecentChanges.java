@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The latest commits, from which each worker learns what changed between two of its snapshots. One
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * SharedRecords}. Thread-safe.
  */
 final class RecentChanges implements InvalidationListener {
+  private static final Logger LOG = LoggerFactory.getLogger(RecentChanges.class);
+
   /** Past this many changes, dropping its objects costs a worker less than going through them. */
   private static final int MAX_OIDS = 200_000;
 
@@ -66,7 +70,7 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onCommit(Change change) {
-    sharedRecords.invalidate(change);
+    updateRecords(() -> sharedRecords.invalidate(change));
     changes.add(change);
     oidCount += change.oids().length;
     while (oidCount > MAX_OIDS) {
@@ -78,7 +82,7 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onWatermark(long tid) {
-    sharedRecords.publishWatermark();
+    updateRecords(sharedRecords::publishWatermark);
     lastTid = Math.max(lastTid, tid);
     notifyAll();
   }
@@ -90,13 +94,26 @@ final class RecentChanges implements InvalidationListener {
 
   @Override
   public synchronized void onReset(long cacheGeneration, long resetTid) {
-    sharedRecords.reset(cacheGeneration, resetTid);
-    sharedRecords.publishWatermark();
+    updateRecords(() -> sharedRecords.reset(cacheGeneration, resetTid));
+    updateRecords(sharedRecords::publishWatermark);
     changes.clear();
     oidCount = 0;
     generation = cacheGeneration;
     floorTid = resetTid;
     lastTid = resetTid;
     notifyAll();
+  }
+
+  /**
+   * A store to the mapped file throws {@link InternalError} if its file system fails. Workers would
+   * then read stale records for as long as this process answers them, so it exits.
+   */
+  private static void updateRecords(Runnable update) {
+    try {
+      update.run();
+    } catch (InternalError e) {
+      LOG.error("Exiting, because the shared records cannot be updated; check their disk", e);
+      Runtime.getRuntime().halt(1);
+    }
   }
 }

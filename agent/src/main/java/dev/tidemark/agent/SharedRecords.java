@@ -6,6 +6,7 @@ import dev.tidemark.client.blocking.BlockingClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 final class SharedRecords implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedRecords.class);
+
+  /** These allocate a block for each write, so a store to the mapping faults when they are full. */
+  private static final Set<String> COPY_ON_WRITE_TYPES =
+      Set.of("bcachefs", "btrfs", "f2fs", "nilfs2", "zfs");
 
   private final TidemarkClient client;
   private final Path path;
@@ -29,6 +34,10 @@ final class SharedRecords implements AutoCloseable {
     path = socketPath.resolveSibling(socketPath.getFileName() + ".records");
     try {
       Files.deleteIfExists(path);
+      String type = Files.getFileStore(socketPath).type();
+      if (COPY_ON_WRITE_TYPES.contains(type)) {
+        throw new IOException("Its file system is " + type + "; put the socket on a tmpfs");
+      }
       // A socket's directory is often on a small file system that the whole host needs.
       long freeBytes = socketPath.toFile().getUsableSpace();
       long sizeBytes = Math.min(Math.min(maxBytes, RecordTable.MAX_SIZE_BYTES), freeBytes / 4);

@@ -5,6 +5,7 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.blocking.BlockingClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
@@ -18,9 +19,15 @@ import java.util.Optional;
 final class WorkerBlobs {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /**
+   * A small blob is part of its commit, and counts toward its limit, unless this much precedes it.
+   */
+  private static final long MAX_INLINE_BYTES = 32 << 20;
+
   private final TidemarkClient client;
   private final BlobCache cache;
   private final List<BlobUpload> uploads = new ArrayList<>();
+  private long uploadedBytes;
 
   WorkerBlobs(TidemarkClient client, BlobCache cache) {
     this.client = client;
@@ -38,7 +45,9 @@ final class WorkerBlobs {
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, sizeBytes)];
     long remainingBytes = sizeBytes;
     try {
-      BlobUpload upload = client.startBlobUpload();
+      BlobUpload upload =
+          ((BlockingClient) client).startBlobUpload(MAX_INLINE_BYTES - uploadedBytes);
+      uploadedBytes += sizeBytes;
       uploads.add(upload);
       while (remainingBytes > 0) {
         int length = (int) Math.min(buffer.length, remainingBytes);
@@ -66,6 +75,7 @@ final class WorkerBlobs {
   void closeUploads() {
     uploads.forEach(BlobUpload::close);
     uploads.clear();
+    uploadedBytes = 0;
   }
 
   /** Returns the file of an existing blob, or empty if it is not complete after {@code timeout}. */

@@ -22,7 +22,8 @@ final class WorkerChannel {
     SNAPSHOT_TOO_OLD,
     OUTCOME_UNKNOWN,
     ERROR,
-    DANGLING_REFERENCE
+    DANGLING_REFERENCE,
+    OBJECT_DELETED
   }
 
   private static final int COMMIT_ID_BYTES = 24;

@@ -19,7 +19,6 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
-import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectDescription;
 import java.io.IOException;
@@ -169,8 +168,13 @@ final class WorkerSession implements AutoCloseable {
       // so.
       return createReply(SNAPSHOT_OPCODES.contains(opcode) ? Status.UNAVAILABLE : Status.ERROR, e);
     } catch (RefusedException e) {
-      boolean isDangling = e.getCode() == ErrorCode.DANGLING_REFERENCE;
-      return createReply(isDangling ? Status.DANGLING_REFERENCE : Status.ERROR, e);
+      return createReply(
+          switch (e.getCode()) {
+            case DANGLING_REFERENCE -> Status.DANGLING_REFERENCE;
+            case OBJECT_DELETED -> Status.OBJECT_DELETED;
+            default -> Status.ERROR;
+          },
+          e);
     } catch (TidemarkException
         | IllegalArgumentException
         | IllegalStateException
@@ -400,8 +404,11 @@ final class WorkerSession implements AutoCloseable {
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     Optional<CommitDetails> details = client.findCommit(tid);
     checkGeneration(pinned, client.getCacheGeneration());
-    byte[] label = details.map(CommitDetails::label).orElse("").getBytes(StandardCharsets.UTF_8);
-    byte[] metadata = details.map(CommitDetails::metadata).orElse(new byte[0]);
+    if (details.isEmpty()) {
+      return createReply(Status.OK, 0);
+    }
+    byte[] label = details.get().label().getBytes(StandardCharsets.UTF_8);
+    byte[] metadata = details.get().metadata();
     ByteBuffer reply = createReply(Status.OK, Integer.BYTES + label.length + metadata.length);
     return reply.putInt(label.length).put(label).put(metadata);
   }

@@ -35,6 +35,7 @@ final class BlockingBlobUpload implements BlobUpload {
 
   private final ClientCore core;
   private final Duration retryTimeout;
+  private final int maxInlineBytes;
   private final List<byte[]> unsentEnvelopes = new ArrayList<>();
   private final OutputStream stream = new ChunkingStream();
   private @Nullable ChunkUploader uploader;
@@ -44,7 +45,8 @@ final class BlockingBlobUpload implements BlobUpload {
   private int bufferedBytes;
   private long sizeBytes;
 
-  BlockingBlobUpload(ClientCore core, Duration retryTimeout) {
+  BlockingBlobUpload(ClientCore core, Duration retryTimeout, int maxInlineBytes) {
+    this.maxInlineBytes = maxInlineBytes;
     this.core = core;
     this.retryTimeout = retryTimeout;
   }
@@ -123,7 +125,7 @@ final class BlockingBlobUpload implements BlobUpload {
     }
     state = State.FAILED;
     buffer = Arrays.copyOf(buffer, bufferedBytes);
-    if (sizeBytes > MAX_INLINE_BYTES) {
+    if (sizeBytes > maxInlineBytes) {
       if (bufferedBytes > 0) {
         addChunk(buffer);
       }

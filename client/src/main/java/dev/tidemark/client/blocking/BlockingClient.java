@@ -147,7 +147,15 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public BlobUpload startBlobUpload() {
-    return new BlockingBlobUpload(core, options.retryTimeout());
+    return startBlobUpload(Long.MAX_VALUE);
+  }
+
+  /** Starts an upload that adds at most {@code maxInlineBytes} of its data to the final commit. */
+  public BlobUpload startBlobUpload(long maxInlineBytes) {
+    return new BlockingBlobUpload(
+        core,
+        options.retryTimeout(),
+        Math.clamp(maxInlineBytes, 0, BlockingBlobUpload.MAX_INLINE_BYTES));
   }
 
   @Override
