@@ -17,7 +17,7 @@ from test_blobs import CONTENT, read_blob, write_blob
 from ZODB.blob import Blob, copyTransactionsFromTo
 from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
-from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
+from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError, UndoError
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
@@ -154,6 +154,33 @@ def test_repeated_copy_is_refused(deployment, source):
         storage.copyTransactionsFrom(source.storage)
 
 
+def describe_history(storage):
+    transactions = [
+        (each.tid, each.description, {(record.oid, record.data) for record in each})
+        for each in storage.iterator()
+    ]
+    oids = sorted({oid for _, _, records in transactions for oid, _ in records})[:10]
+    return (
+        transactions,
+        [entry["description"] for entry in storage.undoLog()],
+        [[entry["tid"] for entry in storage.history(oid, 10)] for oid in oids],
+    )
+
+
+def test_split_transactions_keep_the_history(deployment, source, monkeypatch):
+    storage = TidemarkStorage(deployment.socket_path)
+    storage.copyTransactionsFrom(source.storage)
+    for index, max_unsplit_objects in enumerate([0, 100, 0, 0, 100]):
+        monkeypatch.setattr(restoring, "_MAX_UNSPLIT_OBJECTS", max_unsplit_objects)
+        add_page(source, f"page {index}")
+        copy_incrementally(source.storage, storage)
+    assert describe_history(storage) == describe_history(source.storage)
+    with open_database(deployment) as database:
+        with pytest.raises(UndoError), database.transaction() as connection:
+            database.undo(database.undoLog()[1]["id"], connection.transaction_manager.get())
+        assert list_pages(database) == list_pages(source)
+
+
 def test_split_transaction_is_atomic_and_resumes(deployment, source, monkeypatch):
     storage = TidemarkStorage(deployment.socket_path, timeout=1)
     storage.copyTransactionsFrom(source.storage)
@@ -182,6 +209,7 @@ def test_split_transaction_is_atomic_and_resumes(deployment, source, monkeypatch
         assert list_pages(database) == list_pages(source)
         tags = open_connection(database)[1]["home"]["tags"]
         assert [tag["key"] for tag in tags] == list(range(9000))
+        assert describe_history(storage) == describe_history(source.storage)
 
 
 def test_deletion_of_a_deleted_object_is_copied(deployment, source, monkeypatch):

@@ -95,9 +95,7 @@ def _iterate_transactions(
     with contextlib.closing(snapshot):
         last_tid = snapshot.tid
         _check_start(snapshot.revisions, start)
-        base_tid = find_base_tid(snapshot.pool, snapshot.token)
-        if horizon_tid := snapshot.pool.call(lambda connection: connection.get_horizon_tid()):
-            base_tid = max(base_tid, horizon_tid + _HORIZON_MARGIN_MICROSECONDS)
+        base_tid = find_base_tid(snapshot.pool, snapshot.token, _HORIZON_MARGIN_MICROSECONDS)
         base_tid = min(base_tid, last_tid)
         # No transaction has a serial above that of its commit.
         after_tid = min(last_tid, max(base_tid, to_tid(start) - 1))

@@ -25,6 +25,7 @@ from tidemark_zodb.serials import MAX_TID
 from tidemark_zodb.state import (
     IMPORT_LABEL,
     MARKER_OID,
+    SPLIT_MARKER_PREFIX,
     STATE_OID,
     DatabaseState,
     decode_state,
@@ -37,16 +38,13 @@ _BLOB_OID_DISTANCE = 2**28
 _MAX_UNSPLIT_BYTES = 128 << 20
 _MAX_UNSPLIT_OBJECTS = 500_000
 
-# The marker of a split transaction: this prefix, its serial, and the state before it.
-_MARKER_PREFIX = b"transaction "
-
 
 def load_copy_state(revisions: RevisionReader) -> tuple[DatabaseState, bytes | None]:
     """Return the state, and the serial of a split transaction that is partly saved."""
     marker, start_tid, _ = revisions.load_version(MARKER_OID, MAX_TID)
-    if marker is None or not marker.startswith(_MARKER_PREFIX):
+    if marker is None or not marker.startswith(SPLIT_MARKER_PREFIX):
         return revisions.load_state(), None
-    fields = marker[len(_MARKER_PREFIX) :]
+    fields = marker[len(SPLIT_MARKER_PREFIX) :]
     return decode_state(fields[8:], start_tid), fields[:8]
 
 
@@ -187,7 +185,7 @@ class CopiedCommit(PendingCommit):
 
     def _commit_leading_parts(self, builder: WriteBuilder, details: CommitDetails) -> None:
         """Leave this commit with the end of the marker, and the new state."""
-        marker = _MARKER_PREFIX + self.serial + encode_state(self._state)
+        marker = SPLIT_MARKER_PREFIX + self.serial + encode_state(self._state)
 
         def create_part(stores: Iterable[tuple[bytes, Store]]) -> PendingCommit:
             part = PendingCommit(self._pool)

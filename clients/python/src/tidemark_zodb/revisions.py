@@ -13,7 +13,13 @@ from tidemark_zodb.metadata import CommitDetails, create_expired_transaction, de
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.records import decode_record, find_blob_oid
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
-from tidemark_zodb.state import STATE_OID, DatabaseState, decode_state
+from tidemark_zodb.state import (
+    MARKER_OID,
+    SPLIT_MARKER_PREFIX,
+    STATE_OID,
+    DatabaseState,
+    decode_state,
+)
 
 # The record, its serial, and the serial of the next revision if there is one.
 RecordRange = tuple[bytes, bytes, bytes | None]
@@ -126,9 +132,26 @@ class RevisionReader:
     def _iterate_versions(self, oid: bytes) -> Iterator[Version]:
         """Yield the versions, newest first. Raise ``ReadConflictError`` at the horizon."""
         tid = MAX_TID
-        while (version := self.load_version(oid, tid))[1]:
+        while (version := self._load_complete_version(oid, tid))[1]:
             yield version
             tid = version[1] - 1
+
+    def _load_complete_version(self, oid: bytes, tid: int) -> Version:
+        """The servers refuse a TID between the parts of a split transaction; read before it."""
+        try:
+            return self.load_version(oid, tid)
+        except ReadConflictError:
+            if (earlier_tid := self.find_tid_before_split(tid)) == tid:
+                raise
+        return self.load_version(oid, earlier_tid)
+
+    def find_tid_before_split(self, tid: int) -> int:
+        """Return ``tid``, or the last TID before the split transaction that is unfinished there."""
+        while True:
+            marker, start_tid, _ = self.load_version(MARKER_OID, tid)
+            if marker is None or not marker.startswith(SPLIT_MARKER_PREFIX):
+                return tid
+            tid = start_tid - 1
 
     def iterate_history(self, oid: bytes) -> Iterator[Revision | Deletion]:
         """Yield the retained revisions and deletions, newest first."""

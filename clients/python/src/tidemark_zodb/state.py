@@ -13,6 +13,9 @@ STATE_OID: Final = p64(2**40 - 2)
 # While this object exists, the servers refuse every other load and every commit that ignores it.
 MARKER_OID: Final = p64(2**40 - 1)
 
+# The marker of a split transaction: this prefix, its serial, and the state before it.
+SPLIT_MARKER_PREFIX: Final = b"transaction "
+
 # Only a commit with this label may store the marker.
 IMPORT_LABEL: Final = "tidemark-zodb import"
 

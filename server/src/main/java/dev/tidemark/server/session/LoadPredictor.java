@@ -5,6 +5,7 @@ import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.popularity.Subscription;
 import dev.tidemark.server.popularity.SuccessorTable;
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.storage.DamagedRecordException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -55,7 +56,10 @@ final class LoadPredictor {
 
   private @Nullable Fetched readSuccessors(long firstOid, long snapshotTid) {
     long oid = findNextOid(firstOid);
-    if (oid == SuccessorTable.NONE) {
+    if (oid == SuccessorTable.NONE
+        || ImportGuard.findSnapshotRefusal(
+                snapshotTid, context.environment().store(), context.state().get())
+            != null) {
       return null;
     }
     // Read before any object, so that every open range below is true at least up to it (I7).

@@ -3,6 +3,7 @@ package dev.tidemark.server.session;
 import dev.tidemark.base.Units;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Load;
@@ -13,6 +14,7 @@ import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.server.session.read.LargeVersionQueue;
 import dev.tidemark.server.session.read.ReadQueues;
 import dev.tidemark.server.session.read.VersionParts;
+import dev.tidemark.server.state.ImportGuard;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreStoppedException;
@@ -87,6 +89,9 @@ final class LoadQueue {
     boolean retired;
 
     boolean refused;
+
+    /** The reply if the import marker exists at {@link #snapshotTid}, until that has been read. */
+    @Nullable Refused refusalIfMarked;
 
     Request(
         long id,
@@ -174,9 +179,11 @@ final class LoadQueue {
       connection.send(requestId, error);
       return;
     }
-    addRequest(
+    Request request =
         new Request(
-            requestId, load.snapshotTid(), load.oids(), null, load.oids().length, getNanos()));
+            requestId, load.snapshotTid(), load.oids(), null, load.oids().length, getNanos());
+    request.refusalIfMarked = ImportGuard.findRefusalIfMarked(load, store, context.state().get());
+    addRequest(request);
     context.counters().loads.add(load.oids().length);
   }
 
@@ -244,6 +251,10 @@ final class LoadQueue {
     do {
       Request request = requests.remove();
       request.queued = false;
+      if (request.refusalIfMarked != null) {
+        readImportMarker(request, request.refusalIfMarked);
+        continue;
+      }
       if (request.task == null) {
         sendNextReply(request, deadlineNanos);
       } else {
@@ -276,6 +287,27 @@ final class LoadQueue {
 
   private boolean hasPassed(long deadlineNanos) {
     return connection.getScheduler().getNanos() - deadlineNanos >= 0;
+  }
+
+  /** Queues {@code request} again, unless its snapshot has the partial state of an import. */
+  private void readImportMarker(Request request, Refused refusal) {
+    diskReadCount++;
+    reads
+        .objects()
+        .submitRead(
+            ObjectStore.MAX_RESIDENT_BYTES,
+            () -> loadBlocking(ImportMarker.OID, request.snapshotTid),
+            reply -> {
+              diskReadCount--;
+              request.refusalIfMarked = null;
+              if (!(reply instanceof Loaded loaded)) {
+                send(request, reply);
+              } else if (loaded.versions().getFirst().envelope() != null) {
+                send(request, refusal);
+              }
+              requeueRequest(request);
+              onProgress.run();
+            });
   }
 
   private void runTask(Request request, ReadTask task) {

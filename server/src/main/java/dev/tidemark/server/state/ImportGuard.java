@@ -44,11 +44,22 @@ public final class ImportGuard {
     return store.getCurrentTid(ImportMarker.OID) > 0 && isMarker(ImportMarker.OID, state);
   }
 
-  /** Returns the refusal of {@code load}, or null. */
+  /** Returns the refusal of {@code load} while an import is unfinished, or null. */
   public static @Nullable Refused findRefusal(Load load, StoreReader store, ReplicatedState state) {
-    return load.oids().length == 1 && load.oids()[0] == ImportMarker.OID
-        ? null
-        : findSnapshotRefusal(load.snapshotTid(), store, state);
+    return isImportUnfinished(store, state) && !readsOnlyMarker(load) ? UNFINISHED : null;
+  }
+
+  /**
+   * Returns the refusal that applies if the marker exists at the snapshot of {@code load}, or null
+   * if it cannot. A snapshot from before an import is complete.
+   */
+  public static @Nullable Refused findRefusalIfMarked(
+      Load load, StoreReader store, ReplicatedState state) {
+    return readsOnlyMarker(load) ? null : findSnapshotRefusal(load.snapshotTid(), store, state);
+  }
+
+  private static boolean readsOnlyMarker(Load load) {
+    return load.oids().length == 1 && load.oids()[0] == ImportMarker.OID;
   }
 
   /** Returns the refusal of {@code vote}, whose OIDs ascend, or null. */
