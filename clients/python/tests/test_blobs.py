@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 import ZODB
 from BTrees.Length import Length
+from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, UndoError, Unsupported
@@ -325,3 +326,13 @@ def test_small_blobs_leave_the_commit_after_32_mib(deployment):
             request = methodcaller("list_commits", 0, snapshot.tid, False, snapshot.token)
             labels = [commit.details.label for commit in snapshot.pool.call(request)]
         assert labels.count("tidemark blob chunks") == 2100 - 2048
+
+
+@expected_failure(bug=805, message="The replaced bytes remain")
+def test_pack_without_collection_frees_replaced_bytes(shared_deployment):
+    with open_database(shared_deployment, pack_gc=False) as database:
+        for content in CONTENT, b"small":
+            with database.transaction() as connection:
+                write_blob(connection.root().setdefault("blob", Blob()), content)
+        database.pack()
+        assert database.getSize() < len(CONTENT) / 10, "The replaced bytes remain"
