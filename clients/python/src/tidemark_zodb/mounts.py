@@ -15,7 +15,7 @@ def has_unrecorded_mount(endpoint: Endpoint, connection: Connection) -> bool:
     )
 
 
-def record_mount(pool: ConnectionPool, connection: Connection, _is_read_only: bool) -> None:
+def record_mount(pool: ConnectionPool, connection: Connection) -> None:
     """Save the record, also for a read-only storage, or raise: no object is read without it."""
     endpoint = pool.endpoint
     if not has_unrecorded_mount(endpoint, connection):

@@ -36,7 +36,7 @@ from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
 from tidemark_zodb.iteration import CurrentRecords, Transaction, open_iterator
 from tidemark_zodb.metadata import encode_details
-from tidemark_zodb.mounts import record_mount
+from tidemark_zodb.mounts import has_unrecorded_mount, record_mount
 from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.packing import ReferenceFinder, pack_database
 from tidemark_zodb.pool import ConnectionPool, Endpoint
@@ -168,7 +168,7 @@ class TidemarkStorage:
         if (
             connection is not None
             and not self._active_blobs.oids
-            and (len(connection._db.databases) == 1 or self._pool.endpoint.is_mounted)
+            and not has_unrecorded_mount(self._pool.endpoint, connection)
             and self._snapshots.keep_snapshot()
         ):
             return []
@@ -185,7 +185,7 @@ class TidemarkStorage:
                 self._bypassed_blob_wrapper = owner
         if connection is not None:
             self._connection = connection
-            record_mount(self._pool, connection, self.isReadOnly())
+            record_mount(self._pool, connection)
             self._active_blobs.deactivate_blobs(connection)
         return self._snapshots.advance(self._is_explicit_begin, connection)
 
