@@ -21,13 +21,17 @@ final class BatchLoader<T> {
 
   private final ObjectSnapshot snapshot;
   private final Class<T> type;
-  private final TypeFilter filter;
+  private final TypeSelector selector;
   private int batchSize = 4;
 
   BatchLoader(ObjectSnapshot snapshot, Class<T> type, TypeFilter filter) {
     this.type = type;
-    this.filter = filter;
+    this.selector = new TypeSelector(snapshot, filter);
     this.snapshot = snapshot;
+  }
+
+  TypeSelector getSelector() {
+    return selector;
   }
 
   /** Returns how many OIDs the next batch should have, from the sizes of the last. */
@@ -83,7 +87,7 @@ final class BatchLoader<T> {
    */
   Optional<T> decode(ObjectVersion version) {
     byte[] data = version.data();
-    return data != null && ObjectCodec.testHeader(version.oid(), data, filter::isSelected)
+    return data != null && selector.isSelected(version)
         ? Optional.of(type.cast(snapshot.database.codec.decodeObject(version.oid(), data).value()))
         : Optional.empty();
   }

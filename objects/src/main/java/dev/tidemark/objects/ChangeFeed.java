@@ -49,7 +49,7 @@ public final class ChangeFeed<T> implements AutoCloseable {
   ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
     loader = new BatchLoader<>(snapshot, type, filter);
-    removals = new FeedRemovals<>(snapshot.database.getClient(), loader, filter);
+    removals = new FeedRemovals<>(snapshot.database.getClient(), loader);
     queuedTid = afterTid;
     resumeTid = afterTid;
   }
