@@ -275,7 +275,7 @@ public final class TidemarkClientBuilder {
         new ClientCore(
             sessionOptions,
             scheduler,
-            transport.createConnector(credentials).selectDatabase(databaseId),
+            transport.createConnector(credentials, databaseId),
             new SecureRandom(),
             cache,
             listeners);

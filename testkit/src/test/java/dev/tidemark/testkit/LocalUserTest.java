@@ -3,6 +3,7 @@ package dev.tidemark.testkit;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.TidemarkClient;
@@ -30,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +117,37 @@ class LocalUserTest {
             server.createClientBuilder().servers(proxy.getAddress()).connect()) {
       assertThat(client.allocateOids(1)).isPositive();
       assertThat(requestMetrics(connectAsOtherUser(metricsAddress))).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void bareAddressReachesNoListenerOfAnotherUser() throws Exception {
+    String address = FreePorts.findAddress();
+    try (ServerSocketChannel listener = openAsOtherUser(ServerSocketChannel::open)) {
+      listener.bind(Addresses.resolve(address));
+      String reason = "it belongs to user " + OTHER_USER_ID;
+      try (ControlClient command = ControlClient.connect(address, TIMEOUT)) {
+        assertThatThrownBy(() -> ServerStatus.fetch(command)).hasMessageContaining(reason);
+      }
+      try (SocketChannel accepted = listener.accept()) {
+        assertThat(accepted.socket().getInputStream().read()).isEqualTo(-1);
+      }
+      try (ControlClient named =
+          ControlClient.connect(address, UUID.randomUUID(), null, null, Duration.ofSeconds(1))) {
+        // The listener never answers.
+        assertThatThrownBy(() -> ServerStatus.fetch(named)).hasMessageNotContaining(reason);
+      }
+      var builder =
+          TidemarkClient.builder()
+              .servers(address)
+              .inMemoryCache()
+              .cacheSizeBytes(8 << 20)
+              .unavailableTimeout(Duration.ofSeconds(1));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> builder.connect().close()).hasMessageContaining(reason));
     }
   }
 

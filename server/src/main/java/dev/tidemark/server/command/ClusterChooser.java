@@ -59,9 +59,7 @@ final class ClusterChooser {
     try (SocketTransport transport = new SocketTransport("tidemark-survey", 1)) {
       Scheduler scheduler = transport.createScheduler();
       Connector connector =
-          transport
-              .createConnector(credentials)
-              .selectDatabase(options.getServerList().databaseId());
+          transport.createConnector(credentials, options.getServerList().databaseId());
       CompletableFuture<ClusterTally> result = new CompletableFuture<>();
       ClusterSurvey survey =
           new ClusterSurvey(new ClusterTally(addresses, null), scheduler, result::complete);

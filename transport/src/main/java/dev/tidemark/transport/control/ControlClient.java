@@ -64,7 +64,7 @@ public final class ControlClient implements AutoCloseable {
       Duration timeout) {
     SocketTransport transport = new SocketTransport("tidemark-control", 1);
     return new ControlClient(
-        transport.createConnector(credentials).selectDatabase(databaseId),
+        transport.createConnector(credentials, databaseId),
         transport.createScheduler(),
         address,
         clusterId,

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * server's own user and root; or anyone, if it is {@code insecure}.
  */
 public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, boolean insecure) {
-  private static final int ROOT_USER_ID = 0;
-
   private interface OwnerLookup {
     int getUserId() throws IOException;
   }
@@ -55,7 +53,7 @@ public record PortAccess(UUID databaseId, @Nullable TlsCredentials credentials, 
     String finding;
     try {
       int userId = lookup.getUserId();
-      if (userId == serverUserId || userId == ROOT_USER_ID) {
+      if (SocketOwners.isOwnUserOrRoot(userId)) {
         return null;
       }
       finding = "this connection is of user " + Integer.toUnsignedString(userId);

@@ -10,10 +10,12 @@ import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -48,12 +50,25 @@ final class SocketDialer {
   private final Scheduler scheduler;
   private final SocketOpener opener;
   private final SocketConnection connection;
+  private final boolean requiresOwnListener;
   private final Queue<InetSocketAddress> untriedAddresses = new ArrayDeque<>();
   private @Nullable SSLEngine engine;
   private @Nullable PolledSocket connectingSocket;
+  private @Nullable InetSocketAddress connectingAddress;
 
   SocketDialer(
       String address, Scheduler scheduler, SocketOpener opener, ConnectionHandler handler) {
+    this(address, scheduler, opener, handler, /* requiresOwnListener= */ false);
+  }
+
+  /** With {@code requiresOwnListener}, it sends nothing to another user's socket on this host. */
+  SocketDialer(
+      String address,
+      Scheduler scheduler,
+      SocketOpener opener,
+      ConnectionHandler handler,
+      boolean requiresOwnListener) {
+    this.requiresOwnListener = requiresOwnListener;
     this.opener = opener;
     this.scheduler = scheduler;
     connection =
@@ -118,6 +133,7 @@ final class SocketDialer {
     try {
       PolledSocket socket = opener.connect(address, this::handleReadiness);
       connectingSocket = socket;
+      connectingAddress = address;
       Duration timeout = untriedAddresses.isEmpty() ? CONNECT_TIMEOUT : FALLBACK_TIMEOUT;
       scheduler.schedule(
           timeout.toNanos(),
@@ -140,6 +156,9 @@ final class SocketDialer {
     }
     try {
       if (socket.finishConnect()) {
+        if (requiresOwnListener) {
+          checkListenerOwner(Objects.requireNonNull(connectingAddress));
+        }
         socket.setInterest(false, false);
         connectingSocket = null;
         connection.start(socket, engine);
@@ -148,6 +167,27 @@ final class SocketDialer {
       }
     } catch (IOException failure) {
       connectNextAddress(SocketConnection.describeFailure(failure));
+    }
+  }
+
+  /** A server on another host requires the database's ID itself. */
+  private static void checkListenerOwner(InetSocketAddress address) throws IOException {
+    InetAddress host = address.getAddress();
+    if (!Libc.isSupported()
+        || !(host.isLoopbackAddress()
+            || host.isAnyLocalAddress()
+            || NetworkInterface.getByInetAddress(host) != null)) {
+      return;
+    }
+    String remedy = ". To use that server, name its database as ID@host:port, or use certificates";
+    int userId;
+    try {
+      userId = SocketOwners.getListenerOwner(address);
+    } catch (IOException failure) {
+      throw new IOException("its user is unknown: " + failure.getMessage() + remedy, failure);
+    }
+    if (!SocketOwners.isOwnUserOrRoot(userId)) {
+      throw new IOException("it belongs to user " + Integer.toUnsignedString(userId) + remedy);
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class SocketOwners {
+  private static final int ROOT_USER_ID = 0;
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int AF_NETLINK = 16;
@@ -47,6 +48,10 @@ final class SocketOwners {
 
   static int getProcessUserId() {
     return new Libc().call(Function.GETEUID, 0, 0, 0, 0, 0);
+  }
+
+  static boolean isOwnUserOrRoot(int userId) {
+    return userId == ROOT_USER_ID || userId == getProcessUserId();
   }
 
   /**

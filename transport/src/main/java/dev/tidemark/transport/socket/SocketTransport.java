@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -89,13 +90,30 @@ public final class SocketTransport implements Connector, AutoCloseable {
 
   /** Returns a connector for this transport's schedulers, with TLS unless credentials are null. */
   public Connector createConnector(@Nullable TlsCredentials credentials) {
+    return createConnector(credentials, null);
+  }
+
+  /**
+   * Returns a connector to the servers of {@code databaseId}. If it and {@code credentials} are
+   * null, only its user identifies a server on this host, so another user's is refused.
+   */
+  public Connector createConnector(
+      @Nullable TlsCredentials credentials, @Nullable UUID databaseId) {
+    boolean requiresOwnListener = credentials == null && databaseId == null;
     Set<String> dialedAddresses = ConcurrentHashMap.newKeySet();
-    return (address, scheduler, handler) ->
-        new SocketDialer(address, scheduler, ((InlineScheduler) scheduler)::connect, handler)
-            .dial(
-                credentials,
-                dialedAddresses.add(address) ? resolver : this::resolveInRandomOrder,
-                resolverExecutor);
+    Connector connector =
+        (address, scheduler, handler) ->
+            new SocketDialer(
+                    address,
+                    scheduler,
+                    ((InlineScheduler) scheduler)::connect,
+                    handler,
+                    requiresOwnListener)
+                .dial(
+                    credentials,
+                    dialedAddresses.add(address) ? resolver : this::resolveInRandomOrder,
+                    resolverExecutor);
+    return connector.selectDatabase(databaseId);
   }
 
   /** For a repeated attempt: the first IP address may accept connections without serving them. */
