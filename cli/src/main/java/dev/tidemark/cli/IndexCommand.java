@@ -11,6 +11,7 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.command.Text;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -92,7 +94,7 @@ final class IndexCommand {
       lines.add(
           "Checked %s entries of %s members: %s problems."
               .formatted(report.entryCount(), report.memberCount(), report.violations().size()));
-      output.printResult(report, () -> String.join("\n", lines));
+      output.printResult(report, () -> joinLines(lines));
       return report.violations().isEmpty() ? ExitCode.SUCCESS : ExitCode.CORRUPTION;
     }
   }
@@ -148,6 +150,10 @@ final class IndexCommand {
         });
     output.printResult(
         indexesByCollection,
-        () -> lines.isEmpty() ? "The database has no collection." : String.join("\n", lines));
+        () -> lines.isEmpty() ? "The database has no collection." : joinLines(lines));
+  }
+
+  private static String joinLines(List<String> lines) {
+    return lines.stream().map(Text::escape).collect(Collectors.joining("\n"));
   }
 }

@@ -38,10 +38,11 @@ final class ConflictNames implements ConflictException.SubjectNamer {
         return Escapes.escapeText(subject.formatText());
       }
       if (collection.oid == oid) {
-        return "the index definitions of collection " + collection.stored.name();
+        return "the index definitions of collection "
+            + Escapes.escapeText(collection.stored.name());
       }
       if (isWrittenMember(oid, collection.oid)) {
-        return "a member of collection " + collection.stored.name();
+        return "a member of collection " + Escapes.escapeText(collection.stored.name());
       }
     }
     return null;

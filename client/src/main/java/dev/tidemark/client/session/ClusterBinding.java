@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.client.cache.ObjectCache;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
@@ -122,7 +123,7 @@ final class ClusterBinding {
 
   private void recordRefusal(String reason) {
     if (lastRefusal == null) {
-      LOG.warn("Client {}: {}", options.name(), reason);
+      LOG.warn("Client {}: {}", Escapes.escapeText(options.name()), reason);
     }
     lastRefusal = reason;
   }

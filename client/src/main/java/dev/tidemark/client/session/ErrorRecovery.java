@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,7 @@ final class ErrorRecovery {
     try {
       LOG.error(
           "Client {} discards its cache, and reconnects",
-          session.options.name(),
+          Escapes.escapeText(session.options.name()),
           heapErrors.getLastError());
     } catch (OutOfMemoryError | LinkageError _) {
       // The restart is complete, and needs no repetition.
@@ -92,6 +93,9 @@ final class ErrorRecovery {
       session.stop(
           () -> new TidemarkException("The client stopped after an internal error", error));
     }
-    LOG.error("Client {} stops after an internal error", session.options.name(), error);
+    LOG.error(
+        "Client {} stops after an internal error",
+        Escapes.escapeText(session.options.name()),
+        error);
   }
 }

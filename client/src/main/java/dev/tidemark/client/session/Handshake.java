@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.protocol.ClusterIdentity;
@@ -81,7 +82,7 @@ final class Handshake {
               .formatted(cluster.formatName(), previousCluster.formatName());
       LOG.warn(
           "Client {} {} its cache. {}",
-          session.options.name(),
+          Escapes.escapeText(session.options.name()),
           resumed ? "keeps" : "discards",
           message);
       if (resumed) {

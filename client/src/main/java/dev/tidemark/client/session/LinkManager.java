@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.client.session.SessionState.CatchingUp;
 import dev.tidemark.client.session.SessionState.Disconnected;
 import dev.tidemark.client.session.SessionState.Linked;
@@ -224,7 +225,11 @@ public final class LinkManager {
     }
     if (state instanceof Serving) {
       disconnectNanos = session.getNanos();
-      LOG.info("Client {} ended its connection to {}: {}", options.name(), link.address, reason);
+      LOG.info(
+          "Client {} ended its connection to {}: {}",
+          Escapes.escapeText(options.name()),
+          link.address,
+          reason);
     }
     lease.revoke();
     state = new Disconnected();

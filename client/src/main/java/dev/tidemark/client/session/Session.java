@@ -1,5 +1,6 @@
 package dev.tidemark.client.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.base.concurrent.ParkedThreads;
 import dev.tidemark.base.concurrent.Scheduler;
 import dev.tidemark.client.UnavailableException;
@@ -283,7 +284,7 @@ public final class Session {
     }
     counters.cacheFaults.increment();
     String message = "The cached version of object " + oid + " was wrong; the cache was discarded";
-    LOG.error("Cache fault in client {}: {}", options.name(), message);
+    LOG.error("Cache fault in client {}: {}", Escapes.escapeText(options.name()), message);
     watermark.reset(
         generation.getCluster(),
         position,

@@ -1,5 +1,6 @@
 package dev.tidemark.server.command;
 
+import dev.tidemark.base.Escapes;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,6 +25,6 @@ public final class Json {
   }
 
   public static String format(Object value) {
-    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+    return Escapes.escapeJson(MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value));
   }
 }

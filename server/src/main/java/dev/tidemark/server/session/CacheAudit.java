@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.base.Escapes;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message;
@@ -92,7 +93,7 @@ final class CacheAudit {
       context.counters().cacheFaults.increment();
       LOG.error(
           "Cache fault: client {} holds wrong versions of objects {}",
-          clientName.replaceAll("\\p{Cntrl}", "?"),
+          Escapes.escapeText(clientName),
           mismatchedOids);
     }
     return new AuditResult(mismatchedOids.toLongArray());
