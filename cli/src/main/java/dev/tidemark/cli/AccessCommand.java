@@ -1,6 +1,8 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.CollectionLayout;
+import dev.tidemark.objects.SchemaException;
 import dev.tidemark.operations.access.PolicyEditor;
 import dev.tidemark.operations.access.PolicyListing;
 import dev.tidemark.server.access.AccessPolicy;
@@ -10,8 +12,11 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.command.Text;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -49,8 +54,30 @@ final class AccessCommand {
     @Override
     public Integer call() {
       try (PolicyEditor editor = new PolicyEditor(connection)) {
-        return PolicyListing.printPolicy(runCommand(editor), output);
+        return PolicyListing.printPolicy(withCurrentNames(runCommand(editor), editor), output);
       }
+    }
+
+    /** A grant follows its collection when an application renames or exchanges roots. */
+    private static AccessPolicy withCurrentNames(AccessPolicy policy, PolicyEditor editor) {
+      if (policy.grants().values().stream().allMatch(grant -> grant.collections().isEmpty())) {
+        return policy;
+      }
+      Map<Long, String> namesByOid = new HashMap<>();
+      try {
+        for (CollectionLayout layout :
+            CollectionLayout.listLayouts(editor.getCluster().getClient())) {
+          namesByOid.merge(layout.oid(), layout.name(), (first, next) -> first + "," + next);
+        }
+      } catch (RefusedException | SchemaException unreadable) {
+        // The policy is stored already, and its repair must not depend on the application's data.
+        System.err.println(
+            "Warning: the names are those at the time of each grant: "
+                + Text.escape(String.valueOf(unreadable.getMessage())));
+      }
+      return policy.mapCollections(
+          each ->
+              new GrantedCollection(namesByOid.getOrDefault(each.oid(), each.name()), each.oid()));
     }
   }
 
@@ -107,16 +134,26 @@ final class AccessCommand {
       }
       List<GrantedCollection> collections = new ArrayList<>(current.collections());
       for (String collectionName : scope.collectionNames.stream().map(String::strip).toList()) {
-        // The collection of an earlier grant may have been deleted.
-        boolean removed = collections.removeIf(each -> each.name().equals(collectionName));
+        // The stored name counts only if no collection has it: that of the grant may be deleted.
+        if (access == Access.READ
+            && layouts.stream().noneMatch(layout -> layout.name().equals(collectionName))
+            && collections.removeIf(each -> isUnnamed(each, collectionName, layouts))) {
+          continue;
+        }
+        long oid = findOid(layouts, collectionName);
+        collections.removeIf(each -> each.oid() == oid || isUnnamed(each, collectionName, layouts));
         if (access == Access.WRITE) {
-          collections.add(new GrantedCollection(collectionName, findOid(layouts, collectionName)));
-        } else if (!removed) {
-          long oid = findOid(layouts, collectionName);
-          collections.removeIf(each -> each.oid() == oid);
+          collections.add(new GrantedCollection(collectionName, oid));
         }
       }
       return new Grant(false, collections);
+    }
+
+    /** Returns whether {@code granted} had {@code collectionName}, and has no name now. */
+    private static boolean isUnnamed(
+        GrantedCollection granted, String collectionName, List<CollectionLayout> layouts) {
+      return granted.name().equals(collectionName)
+          && layouts.stream().noneMatch(layout -> layout.oid() == granted.oid());
     }
 
     private static long findOid(List<CollectionLayout> layouts, String collectionName) {

@@ -8,16 +8,12 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.client.UndoSummary;
+import dev.tidemark.objects.HousekeepingCommits;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
-import dev.tidemark.objects.Subscription;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.operations.inspect.CommitFilterOptions;
-import dev.tidemark.protocol.BlobManifest;
 import dev.tidemark.protocol.CommitFilter;
-import dev.tidemark.protocol.GarbageOptions;
-import dev.tidemark.protocol.MapLabels;
-import dev.tidemark.protocol.Message.StoreAccessPolicy;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
@@ -27,7 +23,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,16 +39,6 @@ import picocli.CommandLine.Option;
     description = "Undo commits, by label, writer, time or TID, with one new commit.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class UndoCommand implements Callable<Integer> {
-  /** These commits change no value of an application. */
-  private static final Set<String> HOUSEKEEPING_LABELS =
-      Set.of(
-          BlobManifest.LABEL,
-          StoreAccessPolicy.LABEL,
-          Subscription.LABEL,
-          GarbageOptions.LABEL,
-          GarbageOptions.REFERENCES_LABEL,
-          MapLabels.HANDOVER);
-
   /** The shortest time without a selected commit that shows the start of a batch. */
   private static final Duration MIN_TIME_BEFORE_BATCH = Duration.ofHours(1);
 
@@ -121,6 +106,7 @@ final class UndoCommand implements Callable<Integer> {
 
   private LongStream selectTids(TidemarkClient client, CommitFilter filter) {
     CommitHistory history = client.getHistory();
+    HousekeepingCommits housekeeping = new HousekeepingCommits(client);
     long maxTid = until == null ? client.getLastTid() : history.findTidAt(until.toInstant());
     Stream<CommitSummary> commits =
         since == null
@@ -128,7 +114,7 @@ final class UndoCommand implements Callable<Integer> {
             : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
     long[] tids =
         commits
-            .filter(commit -> !HOUSEKEEPING_LABELS.contains(commit.details().label()))
+            .filter(commit -> !housekeeping.isHousekeeping(commit))
             .mapToLong(CommitSummary::getTid)
             .sorted()
             .toArray();

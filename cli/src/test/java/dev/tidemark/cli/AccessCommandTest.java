@@ -47,6 +47,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants and revocations on three server processes with certificates. */
 @StartsProcesses
@@ -300,6 +302,70 @@ class AccessCommandTest {
   }
 
   @Test
+  void aWithdrawalAndTheListUseTheCurrentNamesOfCollections() throws IOException {
+    Path certificates = issueCertificate("editor", Role.WRITE);
+    runCommand(ExitCode.SUCCESS, "access", "grant", "editor", "--collection", "articles,comments");
+    try (Application service = new Application(certificates, cluster.getServers())) {
+      exchangeCollectionRoots();
+      try {
+        assertThat(
+                runCommand(
+                    ExitCode.SUCCESS,
+                    "access",
+                    "grant",
+                    "editor",
+                    "--collection",
+                    "comments",
+                    "--role",
+                    "read"))
+            .contains("articles (OID")
+            .doesNotContain("comments (OID");
+      } finally {
+        exchangeCollectionRoots();
+      }
+      service.insertText(service.comments, "had the name articles at the withdrawal");
+      service.assertDenied(tx -> service.articles.insert(tx, new Text("withdrawn", "")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tidemark gc",
+        "tidemark access",
+        "map handover",
+        "tidemark blob chunks",
+        "tidemark references",
+        "tidemark subscription"
+      })
+  void noLabelHidesACommitFromTheUndoOfItsWriter(String label) throws IOException {
+    String name = "forger" + ++slugCount;
+    Ref<Text> first = owner.insertText(owner.articles, "original");
+    Ref<Text> second = owner.insertText(owner.articles, "original");
+    Instant since = owner.client.findCommit(owner.client.getLastTid()).orElseThrow().time();
+    try (Application service =
+        new Application(issueCertificate(name, Role.WRITE), cluster.getServers())) {
+      // Real housekeeping must stay outside the undo, which would otherwise delete its objects.
+      service.database.subscribe(name, Text.class, _ -> {}).close();
+      service.database.execute(tx -> tx.set(first, new Text("first" + name, "changed")));
+      try {
+        service.database.execute(
+            tx -> tx.setLabel(label).set(second, new Text("second" + name, "changed")));
+      } catch (RefusedException refusal) {
+        assertThat(refusal).hasMessageContaining("reserved");
+      }
+    }
+    assertThat(runCommand(ExitCode.SUCCESS, "undo", "--writer", name, "--since", since))
+        .contains("0 deleted");
+
+    try (ObjectSnapshot snapshot = owner.database.beginLatest()) {
+      assertThat(List.of(snapshot.get(first), snapshot.get(second)))
+          .extracting(Text::body)
+          .containsOnly("original");
+    }
+  }
+
+  @Test
   void theLargestPolicyIsStoredThroughEveryServer() {
     for (int index : cluster.getServerIndexes()) {
       String name = String.valueOf(index).repeat(16_000);
@@ -343,6 +409,15 @@ class AccessCommandTest {
             CommandResult.runCommand("access", "list", "--servers", cluster.getServers()).errors())
         .contains("--certificates is required");
     assertThat(runCommand(ExitCode.SUCCESS, "access", "list").lines()).hasSize(2);
+  }
+
+  private static void exchangeCollectionRoots() {
+    owner.database.execute(
+        tx -> {
+          Ref<Object> articles = tx.getRoot("articles", Object.class);
+          Ref<Object> comments = tx.getRoot("comments", Object.class);
+          tx.setRoot("articles", comments).setRoot("comments", articles);
+        });
   }
 
   private static void storeProtected(Transaction transaction, long oid, long firstReference) {

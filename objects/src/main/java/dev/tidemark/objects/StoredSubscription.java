@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param renewalCount rises with every write by an owner
  * @param ownerId the {@link Subscription} that delivers, or null
  */
-@StoredType(name = "tidemark.Subscription")
+@StoredType(name = StoredSubscription.TYPE_NAME)
 record StoredSubscription(
     Set<String> typeNames,
     Position position,
@@ -28,6 +28,8 @@ record StoredSubscription(
     long generation,
     long renewalCount,
     @Nullable UUID ownerId) {
+  static final String TYPE_NAME = "tidemark.Subscription";
+
   /** The stored form of a {@link FeedPosition}, whose own stored name an application may use. */
   @StoredType(name = "tidemark.SubscriptionPosition")
   record Position(long tid, @Nullable UUID epochId) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record TaskDirectory(
     PersistentSortedMap<String, Ref<BulkUpdate.Job>> jobs,
     PersistentSortedMap<String, Ref<StoredSubscription>> subscriptions) {
-  private static final String ROOT_NAME = "tidemark.tasks";
+  static final String ROOT_NAME = "tidemark.tasks";
   private static final int MAX_NAME_CHARS = 128;
 
   static Optional<TaskDirectory> findDirectory(ObjectSnapshot snapshot) {

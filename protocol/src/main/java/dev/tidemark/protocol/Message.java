@@ -335,6 +335,7 @@ public sealed interface Message {
    *     may it write deleted objects (U1)
    * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
    * @param writer the common name in the client's certificate. The client's server sets it. Tagged
+   * @param writerKeyId the ID of that certificate's key, set in the same way. Tagged
    */
   record Vote(
       CommitId commitId,
@@ -353,8 +354,49 @@ public sealed interface Message {
       boolean finish,
       long[] undoneTids,
       long clientMicros,
-      String writer)
+      String writer,
+      String writerKeyId)
       implements PrimaryRequest, Bulk {
+    /** Creates a vote without {@code writerKeyId}, as a client does. */
+    public Vote(
+        CommitId commitId,
+        long snapshotTid,
+        List<Write> writes,
+        long[] checkedOids,
+        long[] checkedTids,
+        long[] addedReferences,
+        boolean danglingAllowed,
+        long[] protectedOids,
+        String clientName,
+        String label,
+        byte[] metadata,
+        long reservationId,
+        boolean batch,
+        boolean finish,
+        long[] undoneTids,
+        long clientMicros,
+        String writer) {
+      this(
+          commitId,
+          snapshotTid,
+          writes,
+          checkedOids,
+          checkedTids,
+          addedReferences,
+          danglingAllowed,
+          protectedOids,
+          clientName,
+          label,
+          metadata,
+          reservationId,
+          batch,
+          finish,
+          undoneTids,
+          clientMicros,
+          writer,
+          "");
+    }
+
     /** Creates a vote without protected writes. */
     public Vote(
         CommitId commitId,
@@ -390,7 +432,7 @@ public sealed interface Message {
           "");
     }
 
-    public Vote withWriter(String newWriter) {
+    public Vote withWriter(String newWriter, String newKeyId) {
       return new Vote(
           commitId,
           snapshotTid,
@@ -408,7 +450,8 @@ public sealed interface Message {
           finish,
           undoneTids,
           clientMicros,
-          newWriter);
+          newWriter,
+          newKeyId);
     }
   }
 

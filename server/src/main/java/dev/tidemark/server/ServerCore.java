@@ -410,6 +410,7 @@ public final class ServerCore {
   }
 
   private void onEntryApplied(Entry entry, long[] results) {
+    accessPolicies.loadIfChanged();
     router.onEntryApplied(entry, results, applyReporter);
     barriers.recordAppliedEntry();
     boolean confirmed = false;
@@ -423,6 +424,7 @@ public final class ServerCore {
           && environment.log().isVerified()
           && barriers.isOpenRound(nonce)) {
         stateMachine.checkReplayIsComplete();
+        accessPolicies.markConfirmed();
         counters.roundDelays.recordDelay(barriers.complete(nonce, getState().getLastTid()));
         confirmed = true;
       }

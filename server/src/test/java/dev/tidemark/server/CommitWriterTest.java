@@ -31,6 +31,6 @@ class CommitWriterTest {
 
   private Vote createVoteWithWriter(int sizeBytes) {
     Write write = new Write(0, Write.BLIND, Envelope.encode(new byte[sizeBytes], new long[0]));
-    return client.createCommit(write).withWriter("another");
+    return client.createCommit(write).withWriter("another", "");
   }
 }

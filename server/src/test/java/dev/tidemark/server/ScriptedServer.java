@@ -288,6 +288,8 @@ final class ScriptedServer {
     private final Map<Long, Message> replies = new HashMap<>();
     private final ConnectionHandler handler = core.accept(this);
     private final Role role;
+    private final String name;
+    private final String keyId;
     private final long clientId = ++clientCount;
     private long lastRequestId;
     private final WindowPool.Account account = windowPool.openAccount(this::close);
@@ -307,6 +309,12 @@ final class ScriptedServer {
     Runnable onPong = () -> {};
 
     Client(Message hello, Role role) {
+      this(hello, role, "", "");
+    }
+
+    Client(Message hello, Role role, String name, String keyId) {
+      this.name = name;
+      this.keyId = keyId;
       this.role = role;
       submit(hello);
     }
@@ -428,6 +436,16 @@ final class ScriptedServer {
     @Override
     public Role getRemoteRole() {
       return role;
+    }
+
+    @Override
+    public String getRemoteName() {
+      return name;
+    }
+
+    @Override
+    public String getRemoteKeyId() {
+      return keyId;
     }
 
     @Override

@@ -27,6 +27,11 @@ public interface Connection {
     return "";
   }
 
+  /** Returns the ID of the remote certificate's key, or an empty string without TLS. */
+  default String getRemoteKeyId() {
+    return "";
+  }
+
   /** Buffers a message until {@link #flush}. Does nothing on a closed connection. */
   void send(long requestId, Message message);
 

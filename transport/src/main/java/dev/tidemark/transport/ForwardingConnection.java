@@ -33,6 +33,11 @@ public abstract class ForwardingConnection implements Connection {
   }
 
   @Override
+  public String getRemoteKeyId() {
+    return getDelegate().getRemoteKeyId();
+  }
+
+  @Override
   public void send(long requestId, Message message) {
     getDelegate().send(requestId, message);
   }

@@ -23,12 +23,21 @@ public final class PolicyEditor implements AutoCloseable {
   private final Cluster cluster;
 
   public PolicyEditor(ConnectionOptions connection) {
+    this(connectWithCertificates(connection));
+  }
+
+  /** {@link #close} closes {@code cluster}. */
+  public PolicyEditor(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  private static Cluster connectWithCertificates(ConnectionOptions connection) {
     if (connection.getCertificates() == null) {
       throw new CommandException(
           ExitCode.USAGE,
           "--certificates is required: a cluster without certificates cannot tell its clients apart");
     }
-    cluster = new Cluster(connection, "access");
+    return new Cluster(connection, "access");
   }
 
   public Cluster getCluster() {

@@ -5,17 +5,20 @@ import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
+import dev.tidemark.server.config.CertificateDirectory;
 import dev.tidemark.transport.tls.CertificateRoles;
-import dev.tidemark.transport.tls.Pem;
 import dev.tidemark.transport.tls.Revocations;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
@@ -35,7 +38,8 @@ public final class RevokeCommand implements Callable<Integer> {
     @Option(
         names = "--file",
         paramLabel = "PATH",
-        description = "A certificate, or its directory. Revokes every certificate with its key.")
+        description =
+            "A certificate, or its directory. Revokes its key, and the keys that the directory had before renewals.")
     @Nullable Path file;
 
     @Option(
@@ -58,10 +62,10 @@ public final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (PolicyEditor editor = new PolicyEditor(connection)) {
       UnaryOperator<AccessPolicy> change = createChange();
-      AccessPolicy effect = change.apply(AccessPolicy.EMPTY);
-      if (new Revocations(effect.revokedNames(), effect.revokedKeys().keySet())
-          .containsCertificate(
-              readCertificate(Objects.requireNonNull(connection.getCertificates())))) {
+      X509Certificate own =
+          new CertificateDirectory(Objects.requireNonNull(connection.getCertificates()))
+              .readCertificate();
+      if (change.apply(AccessPolicy.EMPTY).listRevocations().containsCertificate(own)) {
         throw new CommandException(
             ExitCode.USAGE,
             "That would revoke the certificate of this command. Issue another one for the role admin, and pass it as --certificates");
@@ -82,19 +86,37 @@ public final class RevokeCommand implements Callable<Integer> {
       }
       return policy -> policy.withRevokedName(name, !undo);
     }
-    X509Certificate certificate = readCertificate(Objects.requireNonNull(target.file));
-    if (CertificateRoles.parseRole(certificate) == Role.SERVER) {
-      throw createServerError();
+    Map<String, String> namesByKeyId = new HashMap<>();
+    for (X509Certificate certificate : listCertificates(Objects.requireNonNull(target.file))) {
+      if (CertificateRoles.parseRole(certificate) == Role.SERVER) {
+        throw createServerError();
+      }
+      namesByKeyId.put(
+          Revocations.computeKeyId(certificate), CertificateRoles.parseName(certificate));
     }
-    String commonName = CertificateRoles.parseName(certificate);
-    return policy ->
-        policy.withRevokedKey(Revocations.computeKeyId(certificate), commonName, !undo);
+    return policy -> {
+      AccessPolicy changed = policy;
+      for (Map.Entry<String, String> entry : namesByKeyId.entrySet()) {
+        changed = changed.withRevokedKey(entry.getKey(), entry.getValue(), !undo);
+      }
+      return changed;
+    };
   }
 
-  private static X509Certificate readCertificate(Path path)
+  /** An undo leaves the previous keys revoked: a leak may have been the reason for the renewal. */
+  private List<X509Certificate> listCertificates(Path path)
       throws IOException, CertificateException {
     Path file = Files.isDirectory(path) ? path.resolve(TlsCredentials.CERTIFICATE_FILE) : path;
-    return Pem.parseCertificates(Files.readString(file, StandardCharsets.ISO_8859_1))[0];
+    List<X509Certificate> contents = CertificateDirectory.readCertificates(file);
+    if (file.endsWith(CertificateDirectory.PREVIOUS_FILE)) {
+      return contents;
+    }
+    List<X509Certificate> certificates = new ArrayList<>(List.of(contents.getFirst()));
+    if (!undo && file.endsWith(TlsCredentials.CERTIFICATE_FILE)) {
+      certificates.addAll(
+          new CertificateDirectory(file.resolveSibling("")).listPreviousCertificates());
+    }
+    return certificates;
   }
 
   private static CommandException createServerError() {

@@ -24,7 +24,6 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The directory of an export: {@code manifest.json} and the files that it lists with their
@@ -84,11 +83,8 @@ public final class Archive implements AutoCloseable {
     return Files.exists(resolve(MANIFEST));
   }
 
-  /** See {@link ManifestJson#decode}. */
-  public <M> M readManifest(Class<M> type, String currentFormat, Consumer<ObjectNode> migration)
-      throws IOException {
-    return new ManifestJson(Files.readAllBytes(resolve(MANIFEST)), resolve(MANIFEST).toString())
-        .decode(type, currentFormat, migration);
+  public ManifestJson readManifest() throws IOException {
+    return new ManifestJson(Files.readAllBytes(resolve(MANIFEST)), resolve(MANIFEST).toString());
   }
 
   public void writeManifest(Object manifest) throws IOException {

@@ -50,6 +50,12 @@ public final class ManifestJson {
     return JSON.writeValueAsBytes(fields.put(CHECKSUM_FIELD, computeChecksum(fields)));
   }
 
+  /** Gives the field {@code name} the text {@code value} if the manifest lacks it. */
+  public ManifestJson addDefault(String name, String value) {
+    fields.putIfAbsent(name, fields.stringNode(value));
+    return this;
+  }
+
   public String getFormat() {
     return fields.path("format").asString("");
   }

@@ -60,6 +60,7 @@ final class StateRestorer {
   private final BackupManifest manifest;
   private final long targetTid;
   private final RestoreCounter counter;
+  private final PolicyRestorer policies;
 
   /** Every replay up to the target from an older base would need that increment too. */
   private boolean hasDamagedIncrement;
@@ -75,6 +76,7 @@ final class StateRestorer {
     this.manifest = manifest;
     this.targetTid = targetTid;
     counter = new RestoreCounter(repository.getStorage());
+    policies = new PolicyRestorer(repository, manifest, targetTid);
   }
 
   RestoreCounter getCounter() {
@@ -89,7 +91,7 @@ final class StateRestorer {
         store.checkpoint(),
         new DataEnd(
             targetTid,
-            store.lastCommitTid(),
+            policies.restrictPolicy(state.getObjectsDirectory(), store.lastCommitTid()),
             manifest.position().tid(),
             manifest.nextOid(),
             Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS),
@@ -152,6 +154,7 @@ final class StateRestorer {
     try (SegmentObjectStore store = SegmentObjectStore.open(objects)) {
       long startNanos = System.nanoTime();
       if (targetTid < store.getLastTid()) {
+        policies.readBase(store);
         store.rewindTo(targetTid);
       } else if (targetTid > store.getLastTid() && !increments.isEmpty()) {
         checkTargetIsExact(increments.getLast(), store.getLastTid());

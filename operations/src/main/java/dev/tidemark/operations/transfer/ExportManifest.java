@@ -3,9 +3,12 @@ package dev.tidemark.operations.transfer;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.server.access.AccessPolicy;
 import dev.tidemark.server.command.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -13,9 +16,11 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The manifest of an export. It is complete when its parts cover the OIDs below {@code nextOid},
  * all at the TID of {@code position}.
+ *
+ * @param accessPolicy the JSON of the {@link AccessPolicy}; empty if the database has none
  */
 public record ExportManifest(
-    String format, HistoryPosition position, long nextOid, List<Part> parts) {
+    String format, HistoryPosition position, long nextOid, List<Part> parts, String accessPolicy) {
   public static final String FORMAT = "tidemark-export/3";
   private static final int VERSION_1_OIDS_PER_PART = 32_768;
 
@@ -39,8 +44,17 @@ public record ExportManifest(
 
   private record PartIdentity(long snapshotTid, long endOid, long objectCount, ArchiveFile file) {}
 
+  /** Creates the manifest of a database without an access policy. */
+  public ExportManifest(String format, HistoryPosition position, long nextOid, List<Part> parts) {
+    this(format, position, nextOid, parts, "");
+  }
+
   public static ExportManifest readFrom(Archive archive) throws IOException {
-    return archive.readManifest(ExportManifest.class, FORMAT, ExportManifest::addMissingFields);
+    return archive
+        .readManifest()
+        // Release 0.4 omits the field, and ignores it.
+        .addDefault("accessPolicy", "")
+        .decode(ExportManifest.class, FORMAT, ExportManifest::addMissingFields);
   }
 
   private static void addMissingFields(ObjectNode fields) {
@@ -53,6 +67,12 @@ public record ExportManifest(
         partFields.put("maxObjectBytes", 0).put("nodeDigest", 0);
       }
     }
+  }
+
+  Optional<AccessPolicy> findAccessPolicy() {
+    return accessPolicy.isEmpty()
+        ? Optional.empty()
+        : Optional.of(AccessPolicy.decode(accessPolicy.getBytes(StandardCharsets.UTF_8)));
   }
 
   boolean isComplete() {

@@ -11,6 +11,7 @@ import dev.tidemark.operations.archive.ArchivedObject;
 import dev.tidemark.operations.transfer.ExportManifest.Part;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.ImportMarker;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.admin.CommitListing.Page;
 import dev.tidemark.server.admin.ExportPages;
@@ -21,6 +22,7 @@ import dev.tidemark.transport.control.ControlClient;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,8 +90,18 @@ final class Exporter {
       List<Part> earlierParts = previous == null ? List.of() : previous.parts();
       boolean reusable = collectChanges(earlierParts, tid);
       List<Part> parts = new ArrayList<>(earlierParts);
+      // In releases up to 0.3, an application could claim the policy's OID for its own object.
+      byte[] policy =
+          location.nextOid() > Limits.ACCESS_POLICY_OID
+              ? null
+              : pin.loadVersion(Limits.ACCESS_POLICY_OID).data();
       ExportManifest manifest =
-          new ExportManifest(ExportManifest.FORMAT, location.position(), location.nextOid(), parts);
+          new ExportManifest(
+              ExportManifest.FORMAT,
+              location.position(),
+              location.nextOid(),
+              parts,
+              policy == null ? "" : new String(policy, StandardCharsets.UTF_8));
       archive.writeManifest(manifest);
       Progress progress = new Progress("Exporting", countIssuedOids(0, manifest.nextOid()));
       ObjectDownload download = new ObjectDownload(cluster, location.position());

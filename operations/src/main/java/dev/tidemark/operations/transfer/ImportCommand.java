@@ -1,6 +1,7 @@
 package dev.tidemark.operations.transfer;
 
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.access.PolicyEditor;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
@@ -29,8 +30,11 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Archive archive = Archive.openForReading(directory);
         Cluster cluster = new Cluster(connection, "import")) {
+      PolicyImporter policies =
+          new PolicyImporter(new PolicyEditor(cluster), connection.getCertificates());
       Importer.Result result =
-          new Importer(cluster.getClient(), archive, concurrency.getConcurrency()).importObjects();
+          new Importer(cluster.getClient(), archive, concurrency.getConcurrency())
+              .importObjects(policies::importPolicy);
       output.printResult(result, () -> formatResult(result));
     }
     return ExitCode.SUCCESS.getCode();

@@ -62,7 +62,12 @@ final class ImportTarget {
     long unconfirmedTid = storeMarker(readTid, UNCONFIRMED, ObjectKind.PLAIN);
     Change first;
     try (Stream<Change> changes = client.changesSince(listedTid)) {
-      first = changes.findFirst().orElseThrow();
+      first =
+          changes
+              .filter(
+                  change -> !Arrays.equals(change.oids(), new long[] {Limits.ACCESS_POLICY_OID}))
+              .findFirst()
+              .orElseThrow();
     }
     if (first.tid() != unconfirmedTid) {
       beginMarkerDeletion(unconfirmedTid).commit();

@@ -17,6 +17,7 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.OidGaps;
 import dev.tidemark.protocol.OidRange;
+import dev.tidemark.server.access.AccessPolicy;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.tree.ExportedRoots;
@@ -68,7 +69,16 @@ final class Importer {
     this.target = new ImportTarget(client);
   }
 
+  /** Imports an export that has no access policy. */
   Result importObjects() {
+    return importObjects(
+        _ -> {
+          throw new IllegalStateException("The export has an access policy, but no policyImporter");
+        });
+  }
+
+  /** {@code policyImporter} gets the export's access policy, if any, before the first write. */
+  Result importObjects(Consumer<AccessPolicy> policyImporter) {
     if (!manifest.isComplete()) {
       throw new CommandException(
           ExitCode.USAGE, "The export is incomplete; run 'tidemark export' again to finish it");
@@ -100,6 +110,7 @@ final class Importer {
       checkOidsAreWritable(deletedOids);
       if (marker == null && (presentOids.isEmpty() || !compareWithPresentObjects())) {
         checkAllocatedOidCount();
+        manifest.findAccessPolicy().ifPresent(policyImporter);
         boolean isUnwritten =
             LongStream.concat(presentOids.stream(), deletedOids.stream())
                 .noneMatch(oid -> oid < Limits.END_CLIENT_OID);

@@ -33,10 +33,11 @@ public final class MessageCodec {
     return new Outline(decode(in), in.getSize());
   }
 
-  /** Returns the bytes that, appended to an encoded vote, replace its {@code writer}. */
-  public static byte[] encodeWriterField(String writer) {
+  /** Returns the bytes that, appended to an encoded vote, replace its writer and key. */
+  public static byte[] encodeWriterField(String writer, String keyId) {
     FieldWriter out = new FieldWriter();
     TaggedFields.putString(out, TaggedFields.Tag.WRITER, writer);
+    TaggedFields.putString(out, TaggedFields.Tag.WRITER_KEY_ID, keyId);
     return Arrays.copyOf(out.buffer.array(), out.buffer.position());
   }
 

@@ -295,7 +295,8 @@ final class MessageDecoder {
         finish,
         undoneTids,
         tagged.getLong(Tag.CLIENT_MICROS, 0),
-        tagged.getString(Tag.WRITER));
+        tagged.getString(Tag.WRITER),
+        tagged.getString(Tag.WRITER_KEY_ID));
   }
 
   private static List<MapKey> decodeMapKeys(FieldReader in) {

@@ -288,5 +288,8 @@ final class MessageEncoder {
     if (!vote.writer().isEmpty()) {
       TaggedFields.putString(out, Tag.WRITER, vote.writer());
     }
+    if (!vote.writerKeyId().isEmpty()) {
+      TaggedFields.putString(out, Tag.WRITER_KEY_ID, vote.writerKeyId());
+    }
   }
 }

@@ -30,7 +30,8 @@ final class TaggedFields {
     OVERDUE,
     SERVER_ADDRESSES,
     GARBAGE_FLAGS,
-    REQUIRED_POSITION
+    REQUIRED_POSITION,
+    WRITER_KEY_ID
   }
 
   private static final Tag[] TAGS = Tag.values();

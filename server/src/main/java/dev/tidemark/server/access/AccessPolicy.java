@@ -1,12 +1,18 @@
 package dev.tidemark.server.access;
 
+import dev.tidemark.protocol.AddedReferences;
+import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.Json;
+import dev.tidemark.transport.tls.Revocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +46,23 @@ public record AccessPolicy(
       collections = List.copyOf(collections);
     }
 
+    /** Returns whether this grant permits every write that {@code other} permits. */
+    public boolean includesGrant(Grant other) {
+      return unrestricted
+          || (!other.unrestricted
+              && other.collections.stream().allMatch(each -> containsCollection(each.oid())));
+    }
+
+    /** Returns the writes that both grants permit. */
+    public Grant intersectGrant(Grant other) {
+      if (unrestricted || other.unrestricted) {
+        return unrestricted ? other : this;
+      }
+      return new Grant(
+          false,
+          collections.stream().filter(each -> other.containsCollection(each.oid())).toList());
+    }
+
     public boolean containsCollection(long oid) {
       return collections.stream().anyMatch(collection -> collection.oid() == oid);
     }
@@ -60,6 +83,15 @@ public record AccessPolicy(
     return data == null ? EMPTY : Json.decode(data, AccessPolicy.class);
   }
 
+  /** Decodes the envelope of the policy's object, which is null if that is absent. */
+  public static AccessPolicy decodeEnvelope(byte @Nullable [] envelope) {
+    return decode(envelope == null ? null : Envelope.getData(Compression.expand(envelope)));
+  }
+
+  public byte[] encodeEnvelope() {
+    return Envelope.encode(encode(), AddedReferences.NONE, /* complete= */ true);
+  }
+
   public byte[] encode() {
     return Json.encode(this);
   }
@@ -70,9 +102,46 @@ public record AccessPolicy(
         name, othersReadOnly && !name.isEmpty() ? Grant.NOTHING : Grant.EVERYTHING);
   }
 
+  public boolean isRevoked(String name, String keyId) {
+    return revokedNames.contains(name) || revokedKeys.containsKey(keyId);
+  }
+
+  public Revocations listRevocations() {
+    return new Revocations(revokedNames, revokedKeys.keySet());
+  }
+
   /** Removes the grant of {@code name} if {@code grant} is null. */
   public AccessPolicy withGrant(String name, @Nullable Grant grant) {
     return copyAndChange(copy -> copy.grants.compute(name, (_, _) -> grant));
+  }
+
+  /** Returns the policy that permits only what both this one and {@code other} permit. */
+  public AccessPolicy intersectPolicy(AccessPolicy other) {
+    AccessPolicy result =
+        addRevocations(other).withOthersReadOnly(othersReadOnly || other.othersReadOnly);
+    Stream.concat(grants.keySet().stream(), other.grants.keySet().stream())
+        .forEach(
+            name ->
+                result.grants.put(
+                    name, resolveGrant(name).intersectGrant(other.resolveGrant(name))));
+    return result;
+  }
+
+  public AccessPolicy addRevocations(AccessPolicy other) {
+    return copyAndChange(
+        copy -> {
+          copy.revokedNames.addAll(other.revokedNames);
+          copy.revokedKeys.putAll(other.revokedKeys);
+        });
+  }
+
+  public AccessPolicy mapCollections(UnaryOperator<GrantedCollection> mapping) {
+    return copyAndChange(
+        copy ->
+            copy.grants.replaceAll(
+                (_, grant) ->
+                    new Grant(
+                        grant.unrestricted(), grant.collections().stream().map(mapping).toList())));
   }
 
   public AccessPolicy withOthersReadOnly(boolean readOnly) {

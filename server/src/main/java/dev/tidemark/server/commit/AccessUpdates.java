@@ -2,14 +2,14 @@ package dev.tidemark.server.commit;
 
 import static dev.tidemark.protocol.Limits.ACCESS_POLICY_OID;
 
-import dev.tidemark.protocol.AddedReferences;
-import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Message.PrimaryReply;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.StoreAccessPolicy;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.access.AccessPolicy;
+import dev.tidemark.server.access.AccessPolicyCache;
+import dev.tidemark.server.access.AccessPolicyCache.StoredPolicy;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,8 +22,17 @@ final class AccessUpdates {
   static void storePolicy(
       StoreAccessPolicy request,
       ReplicatedState state,
+      AccessPolicyCache policies,
       OwnCommits commits,
       Consumer<PrimaryReply> reply) {
+    // An unreadable policy refuses nobody here, because this request is its repair.
+    StoredPolicy stored = policies.getStoredPolicy();
+    Refused revoked =
+        stored.policy() == null ? null : stored.findWriterRefusal(request.writer(), "");
+    if (revoked != null) {
+      reply.accept(revoked);
+      return;
+    }
     if (state.isOidIssued(ACCESS_POLICY_OID)) {
       reply.accept(
           new Refused(
@@ -33,16 +42,15 @@ final class AccessUpdates {
                   + ", which the access policy needs"));
       return;
     }
-    byte[] data;
+    byte[] envelope;
     try {
-      data = AccessPolicy.decode(request.policy()).encode();
+      envelope = AccessPolicy.decode(request.policy()).encodeEnvelope();
     } catch (JacksonException | NullPointerException malformed) {
       reply.accept(new Refused(ErrorCode.INVALID_REQUEST, "The access policy is malformed"));
       return;
     }
     long readTid = request.readTid() < 0 ? Write.BLIND : Write.toExplicit(request.readTid());
-    Write write =
-        new Write(ACCESS_POLICY_OID, readTid, Envelope.encode(data, AddedReferences.NONE, true));
+    Write write = new Write(ACCESS_POLICY_OID, readTid, envelope);
     commits.commitWrites(StoreAccessPolicy.LABEL, request.writer(), List.of(write), reply);
   }
 }

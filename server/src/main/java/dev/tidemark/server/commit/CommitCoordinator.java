@@ -157,7 +157,12 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case QueryOutcome query -> queryOutcome(query.commitId(), reply);
       case AllocateOids allocation -> oidIssuer.allocateOids(allocation, reply);
       case Message.StoreAccessPolicy update ->
-          AccessUpdates.storePolicy(update, context.state().get(), ownCommits, reply);
+          AccessUpdates.storePolicy(
+              update,
+              context.state().get(),
+              context.validation().accessPolicies(),
+              ownCommits,
+              reply);
       case TrimHistory trim -> trimHistory(trim.horizonTid(), reply);
       case CollectGarbage collection -> reply.accept(collector.answerRequest(collection));
       case Barrier barrier -> {

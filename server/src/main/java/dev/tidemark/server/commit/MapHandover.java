@@ -45,6 +45,7 @@ final class MapHandover {
   private final LongArrayList plainVersions = new LongArrayList();
 
   private boolean isRunMap;
+  private boolean kindFromVote;
   private int nextIndex;
   private long newestTid;
 
@@ -73,7 +74,8 @@ final class MapHandover {
             rootOid,
             NodeEnvelopes.decodeNode(rootOid, root),
             Envelope.streamReferencedOids(Compression.expand(root)));
-    uncached = exportedKind.isRoot() ? exportedKind.isUncached() : uncached;
+    kindFromVote = !exportedKind.isRoot();
+    uncached = kindFromVote ? uncached : exportedKind.isUncached();
     Long2LongOpenHashMap plainTids = new Long2LongOpenHashMap();
     // If the root states no limit, a write through another handle may have left larger nodes.
     TreeChecker.checkTree(
@@ -86,6 +88,11 @@ final class MapHandover {
             plainVersions.add(plainTids.remove(oid));
           }
         });
+  }
+
+  /** Returns whether the first vote decides the map's kind, after {@link #verifyTree}. */
+  boolean isKindFromVote() {
+    return kindFromVote;
   }
 
   /** Returns a TID after which no client wrote a key of the verified tree. */

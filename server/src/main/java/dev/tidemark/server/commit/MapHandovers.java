@@ -10,9 +10,11 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Write;
+import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.commit.validation.ConflictIndex;
 import dev.tidemark.server.commit.validation.Footprint;
+import dev.tidemark.server.commit.validation.GrantValidation;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MalformedTreeException;
@@ -29,6 +31,9 @@ import java.util.function.Consumer;
  * votes wait without locks. The commit scheduler owns it.
  */
 final class MapHandovers {
+  /** The vote that starts a handover. It is the first waiter. */
+  private record Initiator(String writer, Grant grant, boolean readOnly) {}
+
   private final CommitContext context;
   private final StoreReader store;
   private final ConflictIndex conflictIndex;
@@ -61,7 +66,10 @@ final class MapHandovers {
           continue;
         }
         waitersByRoot.put(rootOid, new ArrayList<>());
-        prepareCommit(rootOid, new MapHandover(store, rootOid, map.uncached()), true);
+        Vote vote = footprint.vote();
+        Grant grant = GrantValidation.resolveGrant(vote, context.validation().accessPolicies());
+        Initiator initiator = new Initiator(vote.writer(), grant, map.write().isReadOnly());
+        prepareCommit(rootOid, new MapHandover(store, rootOid, map.uncached()), initiator, true);
       }
       Objects.requireNonNull(waitersByRoot.get(rootOid)).add(waiter);
       return true;
@@ -74,19 +82,21 @@ final class MapHandovers {
     closed = true;
   }
 
-  private void prepareCommit(long rootOid, MapHandover handover, boolean first) {
+  private void prepareCommit(
+      long rootOid, MapHandover handover, Initiator initiator, boolean first) {
     context
         .catchUpExecutor()
         .execute(
             () -> {
               Runnable next;
               try {
-                if (first) {
-                  handover.verifyTree();
+                if (first && !verifyIfPermitted(rootOid, handover, initiator)) {
+                  next = () -> refuseInitiator(rootOid, initiator);
+                } else {
+                  List<Write> writes =
+                      handover.createNextWrites(context.settings().maxInlineCommitBytes());
+                  next = () -> submitCommit(rootOid, handover, initiator, writes);
                 }
-                List<Write> writes =
-                    handover.createNextWrites(context.settings().maxInlineCommitBytes());
-                next = () -> submitCommit(rootOid, handover, writes);
               } catch (MalformedTreeException e) {
                 next = refuseWaiters(rootOid, ErrorCode.INVALID_REQUEST, e);
               } catch (DamagedRecordException e) {
@@ -95,6 +105,36 @@ final class MapHandovers {
               }
               context.scheduler().execute(next);
             });
+  }
+
+  /**
+   * Verifies the tree, unless it returns false. A limited writer may also read a map outside its
+   * collections, but must not choose the kind of that map.
+   */
+  private boolean verifyIfPermitted(long rootOid, MapHandover handover, Initiator initiator) {
+    boolean granted =
+        GrantValidation.isMapGranted(initiator.grant(), rootOid, context.validation());
+    if (!granted && (!initiator.readOnly() || initiator.grant().collections().isEmpty())) {
+      return false;
+    }
+    handover.verifyTree();
+    return granted || !handover.isKindFromVote();
+  }
+
+  /** The other waiters ask again, so that the next one becomes the initiator. */
+  private void refuseInitiator(long rootOid, Initiator initiator) {
+    if (closed) {
+      return;
+    }
+    List<Consumer<Optional<Refused>>> waiters =
+        Objects.requireNonNull(waitersByRoot.remove(rootOid));
+    Refused refusal =
+        new Refused(
+            ErrorCode.PERMISSION_DENIED,
+            "The certificate '%s' may not write the imported map %s, which its first use rewrites. See 'tidemark access list'"
+                .formatted(initiator.writer(), rootOid));
+    waiters.removeFirst().accept(Optional.of(refusal));
+    waiters.forEach(waiter -> waiter.accept(Optional.empty()));
   }
 
   private Runnable refuseWaiters(long rootOid, ErrorCode code, RuntimeException cause) {
@@ -106,7 +146,8 @@ final class MapHandovers {
     return () -> answerWaiters(rootOid, Optional.of(refusal));
   }
 
-  private void submitCommit(long rootOid, MapHandover handover, List<Write> writes) {
+  private void submitCommit(
+      long rootOid, MapHandover handover, Initiator initiator, List<Write> writes) {
     if (closed) {
       return;
     }
@@ -125,7 +166,7 @@ final class MapHandovers {
             AddedReferences.NONE,
             false,
             writes.stream().mapToLong(Write::oid).toArray(),
-            "",
+            initiator.writer(),
             MapLabels.HANDOVER,
             new byte[0],
             0,
@@ -136,12 +177,13 @@ final class MapHandovers {
             "");
     voter.accept(
         Footprint.createFromVote(vote, List.of(), true),
-        reply -> onReply(rootOid, handover, reply));
+        reply -> onReply(rootOid, handover, initiator, reply));
   }
 
-  private void onReply(long rootOid, MapHandover handover, PrimaryReply reply) {
+  private void onReply(
+      long rootOid, MapHandover handover, Initiator initiator, PrimaryReply reply) {
     if (reply instanceof Saved && !handover.isComplete()) {
-      prepareCommit(rootOid, handover, false);
+      prepareCommit(rootOid, handover, initiator, false);
     } else if (reply instanceof Saved || reply instanceof Conflict) {
       // After a conflict with a plain write, the first waiter starts the handover again.
       conflictIndex.recordHandover(rootOid, handover.getNewestTid());

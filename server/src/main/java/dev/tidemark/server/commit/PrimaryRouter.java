@@ -16,6 +16,7 @@ import dev.tidemark.replication.Member;
 import dev.tidemark.server.commit.admission.ApplyReporter;
 import dev.tidemark.server.commit.validation.DecodedRequest;
 import dev.tidemark.server.state.Entry;
+import dev.tidemark.transport.Connection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -44,16 +45,17 @@ public final class PrimaryRouter {
    * @param forwarded whether a standby has sent it. It is never forwarded again
    * @param sentTid the last TID that its client can know
    * @param writer the common name in its client's certificate. A standby has set it in the request
+   * @param writerKeyId the ID of that certificate's key
    */
-  public record Origin(boolean forwarded, long sentTid, String writer) {
-    public static final Origin STANDBY = new Origin(true, Long.MAX_VALUE, "");
+  public record Origin(boolean forwarded, long sentTid, String writer, String writerKeyId) {
+    public static final Origin STANDBY = new Origin(true, Long.MAX_VALUE, "", "");
 
-    public static Origin createForClient(long sentTid, String writer) {
-      return new Origin(false, sentTid, writer);
+    public static Origin createForClient(long sentTid, Connection connection) {
+      return new Origin(false, sentTid, connection.getRemoteName(), connection.getRemoteKeyId());
     }
 
     boolean acceptsWriter(Vote vote) {
-      return forwarded || vote.writer().equals(writer);
+      return forwarded || (vote.writer().equals(writer) && vote.writerKeyId().equals(writerKeyId));
     }
   }
 
@@ -135,7 +137,7 @@ public final class PrimaryRouter {
   public void submit(PrimaryRequest request, Origin origin, Consumer<PrimaryReply> reply) {
     PrimaryRequest attributed =
         request instanceof Vote vote && !origin.acceptsWriter(vote)
-            ? vote.withWriter(origin.writer())
+            ? vote.withWriter(origin.writer(), origin.writerKeyId())
             : request;
     receiver.receiveMessage(attributed, isPrimary(), new Delivery(origin, reply));
   }
@@ -147,7 +149,7 @@ public final class PrimaryRouter {
     if (origin.writer().isEmpty()) {
       return receiver.openUpload(uploaderId, totalBytes, delivery);
     }
-    byte[] suffix = MessageCodec.encodeWriterField(origin.writer());
+    byte[] suffix = MessageCodec.encodeWriterField(origin.writer(), origin.writerKeyId());
     return receiver
         .openUpload(uploaderId, Math.addExact(totalBytes, suffix.length), delivery)
         .withSuffix(suffix);

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.RequestSize;
+import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.commit.admission.LoadShedding;
 import dev.tidemark.server.commit.admission.ServiceClock;
@@ -19,6 +20,7 @@ import dev.tidemark.server.commit.validation.CommitCost;
 import dev.tidemark.server.commit.validation.ConflictIndex;
 import dev.tidemark.server.commit.validation.DecodedRequest;
 import dev.tidemark.server.commit.validation.Footprint;
+import dev.tidemark.server.commit.validation.GrantValidation;
 import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.server.state.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -266,6 +268,9 @@ final class Votes {
     /** The part of {@link #cost} without nodes, if that depends on the maps; otherwise null. */
     @Nullable CommitCost costWithoutNodes;
 
+    /** The grant of its writer when its validation began. */
+    Grant validatedGrant = Grant.NOTHING;
+
     long lastRenewalNanos = context.scheduler().getNanos();
 
     // The client's time in the request that finishes it, and when that request arrived.
@@ -408,6 +413,7 @@ final class Votes {
 
     private void validate() {
       stage = Stage.VALIDATING;
+      validatedGrant = resolveGrant();
       long waitedNanos = getNanosSinceRenewal();
       Footprint footprint = admission.getFootprint();
       CommitCost requestCost =
@@ -559,7 +565,16 @@ final class Votes {
       }
     }
 
+    private Grant resolveGrant() {
+      return GrantValidation.resolveGrant(header, context.validation().accessPolicies());
+    }
+
     private void propose() {
+      // A client that votes again gets the refusal that applies, if any.
+      if (!resolveGrant().includesGrant(validatedGrant)) {
+        end(new Refused(ErrorCode.VOTE_EXPIRED, "The writer has lost a right since the vote"));
+        return;
+      }
       stage = Stage.PROPOSED;
       Footprint footprint = admission.getFootprint();
       Vote vote = footprint.vote();

@@ -18,14 +18,18 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -50,7 +54,7 @@ public final class CertificateAuthority {
   public static final Duration DEFAULT_VALIDITY = Duration.ofDays(5 * 365);
 
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+  static final Duration CLOCK_SKEW = Duration.ofDays(1);
   private static final String KEY_FILE = "ca.key";
   private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
@@ -142,7 +146,8 @@ public final class CertificateAuthority {
       X500Name subject =
           new X500NameBuilder()
               .addRDN(BCStyle.OU, CertificateRoles.formatUnit(role))
-              .addRDN(BCStyle.CN, commonName)
+              // A String would be parsed: a leading # or backslash is syntax.
+              .addRDN(BCStyle.CN, new DERUTF8String(commonName))
               .build();
       X509v3CertificateBuilder certificate =
           startCertificate(
@@ -164,6 +169,7 @@ public final class CertificateAuthority {
       }
       String certificateText = signCertificate(certificate, authorityKey);
       PrivateFiles.createDirectoryIfMissing(outputDirectory);
+      recordReplacedCertificate(outputDirectory);
       Path trustedFile = outputDirectory.resolve(TlsCredentials.AUTHORITIES_FILE);
       String trusted =
           Files.exists(trustedFile) ? Files.readString(trustedFile).strip() + "\n" : "";
@@ -175,6 +181,39 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException failure) {
       throw createUnusableAuthorityError(failure);
     }
+  }
+
+  private static void recordReplacedCertificate(Path outputDirectory) throws IOException {
+    try {
+      new CertificateDirectory(outputDirectory).recordCertificate();
+    } catch (CertificateException invalid) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Cannot record the replaced certificate: " + invalid.getMessage(),
+          invalid);
+    }
+  }
+
+  /** Returns the validity with which {@code certificate} was issued, in whole days. */
+  public static Duration computeValidity(X509Certificate certificate) {
+    Duration validity =
+        Duration.between(
+            certificate.getNotBefore().toInstant().plus(CLOCK_SKEW),
+            certificate.getNotAfter().toInstant());
+    return Duration.ofDays(Math.max(1, validity.plusHours(12).toDays()));
+  }
+
+  /** Returns the host names and IP addresses of {@code certificate}. */
+  public static List<String> listHosts(X509Certificate certificate) throws CertificateException {
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    return names == null
+        ? List.of()
+        : names.stream()
+            .filter(
+                name ->
+                    Set.of(GeneralName.dNSName, GeneralName.iPAddress).contains(name.getFirst()))
+            .map(name -> (String) name.get(1))
+            .toList();
   }
 
   /** Reads {@code ca.key}, and refuses it unless {@code authority} verifies its signatures. */

@@ -18,7 +18,7 @@ public final class PeerConnections implements AutoCloseable {
   }
 
   /** Runs a command that is safe to repeat, with a second attempt on a new connection. */
-  byte[] runCommand(Member peer, String command, byte[] body) {
+  public byte[] runCommand(Member peer, String command, byte[] body) {
     try {
       return attemptCommand(peer.clientAddress(), command, body);
     } catch (ControlException failure) {

@@ -7,10 +7,13 @@ import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import dev.tidemark.server.ServerCore;
+import dev.tidemark.server.access.AccessLevel;
 import dev.tidemark.server.backup.BackupService;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.socket.PortAccess;
+import dev.tidemark.transport.tls.CertificateRoles;
+import dev.tidemark.transport.tls.Revocations;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.security.cert.CertificateException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,8 +117,16 @@ final class MonitoringServer implements AutoCloseable {
       return access.findUserRefusal(exchange.getLocalAddress(), exchange.getRemoteAddress());
     }
     try {
-      credentials.checkClient(((HttpsExchange) exchange).getSSLSession(), Role.READ);
-      return null;
+      SSLSession session = ((HttpsExchange) exchange).getSSLSession();
+      credentials.checkClient(session, Role.READ);
+      // A failed liveness probe would restart a server that waits for its policy.
+      boolean isProbe = exchange.getRequestURI().getPath().startsWith("/health/");
+      return (isProbe ? AccessLevel.HANDSHAKE : AccessLevel.STATUS)
+          .findRefusal(
+              core.get().getAccessPolicies(),
+              CertificateRoles.getRemoteRole(session),
+              CertificateRoles.getRemoteName(session),
+              Revocations.getRemoteKeyId(session));
     } catch (CertificateException refused) {
       exchange.getResponseHeaders().set("Connection", "close");
       return "The certificate is no longer valid: " + refused.getMessage();

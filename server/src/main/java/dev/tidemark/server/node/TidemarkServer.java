@@ -180,7 +180,7 @@ public final class TidemarkServer implements AutoCloseable {
       resources.add(fence.startRequests());
       sites.startChecks(status::getStatus);
       if (credentials != null) {
-        resources.add(new RevocationMonitor(credentials, this::getCore));
+        resources.add(new RevocationMonitor(credentials, node, this::getCore));
       }
       acceptor.complete(connection -> interceptor.accept(connection, getCore()::accept));
       // The port closes before the core does.

@@ -28,6 +28,7 @@ import dev.tidemark.protocol.Message.TrimHistory;
 import dev.tidemark.protocol.Message.Welcome;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
+import dev.tidemark.server.access.AccessLevel;
 import dev.tidemark.server.commit.PrimaryRouter.Origin;
 import dev.tidemark.server.popularity.Subscription;
 import dev.tidemark.server.state.ImportGuard;
@@ -41,6 +42,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,10 +156,8 @@ final class ClientSession extends Session {
           connection.send(requestId, new FoundEpoch(context.state().get().findEpochId(tid)));
       case Barrier _, Message.StoreAccessPolicy _ -> closeOnUnexpected(message);
       case PrimaryRequest request -> {
-        if (checkRole(requestId, getRequiredRole(request))
-            && checkGrant(requestId, request)
-            && checkCapacity(requestId, request)) {
-          context.router().submit(request, createOrigin(sentTid), openRequest(requestId));
+        if (checkRole(requestId, getRequiredRole(request)) && checkCapacity(requestId, request)) {
+          submitRequest(request, createOrigin(sentTid), openRequest(requestId));
         }
       }
       default -> closeOnUnexpected(message);
@@ -171,27 +171,18 @@ final class ClientSession extends Session {
     return request.equals(AllocateOids.QUERY) ? Role.READ : Role.WRITE;
   }
 
-  /** Refuses a restricted writer what affects the whole database. The primary checks its votes. */
-  private boolean checkGrant(long requestId, PrimaryRequest request) {
-    boolean databaseWide =
-        request instanceof Message.CollectGarbage
-            || (request instanceof AllocateOids allocation && allocation.minimumOid() > 0);
-    String name = connection.getRemoteName();
-    if (!databaseWide
-        || context.accessPolicies().getLoadedPolicy().resolveGrant(name).unrestricted()) {
-      return true;
+  /** The primary checks the grant of a vote. */
+  private void submitRequest(PrimaryRequest request, Origin origin, Consumer<PrimaryReply> reply) {
+    if (request instanceof Message.CollectGarbage
+        || (request instanceof AllocateOids allocation && allocation.minimumOid() > 0)) {
+      group.confirmedRequests.submitRequest(connection, request, origin, reply);
+    } else {
+      context.router().submit(request, origin, reply);
     }
-    connection.send(
-        requestId,
-        new Refused(
-            ErrorCode.PERMISSION_DENIED,
-            "The certificate '%s' is limited to collections, so it cannot collect garbage or claim OIDs"
-                .formatted(name)));
-    return false;
   }
 
   private Origin createOrigin(long sentTid) {
-    return Origin.createForClient(sentTid, connection.getRemoteName());
+    return Origin.createForClient(sentTid, connection);
   }
 
   private void startLoad(long requestId, Load load, long sentTid) {
@@ -270,6 +261,11 @@ final class ClientSession extends Session {
         cursor == null || pings.isEmpty() ? handshake.getBarrierRound() : pings.getFirst().round();
     if (confirmation.round() < awaitedRound) {
       return true;
+    }
+    String refusal = AccessLevel.DATA.findRefusal(context.accessPolicies(), connection);
+    if (refusal != null) {
+      close(ErrorCode.UNAVAILABLE, refusal);
+      return false;
     }
     // A client without a lease waits for this. In a queue of slices it would wait behind the whole
     // backlog of the clients that returned before it (journal/scheduling.md).
@@ -407,6 +403,10 @@ final class ClientSession extends Session {
   long getPinnedTid() {
     boolean recent = getNanos() - lastPingNanos <= context.settings().pinGrace().toNanos();
     return recent ? pinnedTid : Long.MAX_VALUE;
+  }
+
+  boolean isWelcomed() {
+    return cursor != null;
   }
 
   boolean isIdleTooLong() {

@@ -24,8 +24,11 @@ final class ControlSession extends Session {
   private static final int MAX_COMMAND_BODY_BYTES = 32 << 10;
   private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  ControlSession(Connection connection, SessionContext context, JobQueue jobs) {
-    super(connection, context, jobs, MAX_OPEN_REQUESTS);
+  private final ConfirmedRequests confirmedRequests;
+
+  ControlSession(Connection connection, SessionContext context, SessionGroup group) {
+    super(connection, context, group.jobs, MAX_OPEN_REQUESTS);
+    confirmedRequests = group.confirmedRequests;
   }
 
   @Override
@@ -34,12 +37,11 @@ final class ControlSession extends Session {
       case StoreAccessPolicy update when connection.getRemoteRole() != Role.SERVER -> {
         if (checkRole(requestId, Role.ADMIN) && checkCapacity(requestId, update)) {
           String name = connection.getRemoteName();
-          context
-              .router()
-              .submit(
-                  new StoreAccessPolicy(update.readTid(), update.policy(), name),
-                  Origin.createForClient(Long.MAX_VALUE, name),
-                  openRequest(requestId));
+          confirmedRequests.submitRequest(
+              connection,
+              new StoreAccessPolicy(update.readTid(), update.policy(), name),
+              Origin.createForClient(Long.MAX_VALUE, connection),
+              openRequest(requestId));
         }
       }
       case PrimaryRequest request -> {

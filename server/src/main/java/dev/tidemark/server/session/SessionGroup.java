@@ -10,8 +10,10 @@ import dev.tidemark.protocol.Message.Identify;
 import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.replication.ReplicatedLog;
+import dev.tidemark.server.access.AccessLevel;
 import dev.tidemark.server.state.ClusterFork;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.LinkedHashSet;
@@ -35,6 +37,7 @@ public final class SessionGroup {
 
   final JobQueue jobs;
   final FanOut fanOut;
+  final ConfirmedRequests confirmedRequests;
   private final Scheduler scheduler;
   private final SessionContext context;
   private final Set<Handler> handlers = new LinkedHashSet<>();
@@ -55,6 +58,7 @@ public final class SessionGroup {
     this.scheduler = scheduler;
     this.context = context;
     this.jobs = new JobQueue(scheduler);
+    this.confirmedRequests = new ConfirmedRequests(context);
     this.fanOut = new FanOut(scheduler, context, jobs, this::listenAfter);
     scheduler.schedule(TICK_NANOS, this::tick);
   }
@@ -156,11 +160,15 @@ public final class SessionGroup {
   private void serveConfirmation() {
     Barriers.Confirmation confirmation = context.barriers().getConfirmation();
     awaitingBarrier.removeIf(client -> !client.onConfirmed(confirmation));
+    confirmedRequests.onConfirmed(confirmation);
   }
 
   private void tick() {
     if (closed) {
       return;
+    }
+    if (context.barriers().isStalled()) {
+      confirmedRequests.refuseRequests("The server cannot confirm that it is current");
     }
     String unavailability = findUnavailability();
     for (Handler handler : List.copyOf(handlers)) {
@@ -220,6 +228,9 @@ public final class SessionGroup {
 
     @Override
     public void onMessage(long requestId, Message message) {
+      if (!checkAccess(getAccessLevel(message))) {
+        return;
+      }
       if (session != null) {
         session.onMessage(requestId, message);
       } else if (message instanceof Hello hello) {
@@ -233,6 +244,26 @@ public final class SessionGroup {
       } else {
         Session.close(connection, ErrorCode.MALFORMED_FRAME, "The first message must be a hello");
       }
+    }
+
+    /** A client session is checked again when its barrier completes, before its welcome. */
+    private AccessLevel getAccessLevel(Message message) {
+      if (session == null || (session instanceof ClientSession client && !client.isWelcomed())) {
+        return AccessLevel.HANDSHAKE;
+      }
+      return message instanceof Message.AdminRequest request
+              && request.command().equals(ServerStatus.COMMAND)
+          ? AccessLevel.STATUS
+          : AccessLevel.DATA;
+    }
+
+    /** Returns whether the remote end is admitted, and closes the connection if it is not. */
+    private boolean checkAccess(AccessLevel level) {
+      String refusal = level.findRefusal(context.accessPolicies(), connection);
+      if (refusal != null) {
+        refuse(refusal);
+      }
+      return refusal == null;
     }
 
     private void startClientSession(Hello hello) {
@@ -257,7 +288,7 @@ public final class SessionGroup {
       if (expectedClusterId == null
           || expectedClusterId.equals(log.findClusterId())
           || state.findClusterId() == null) {
-        session = new ControlSession(connection, context, jobs);
+        session = new ControlSession(connection, context, SessionGroup.this);
       } else if (ClusterFork.isPending(log, state)) {
         refuse("A recovery has moved the server to cluster " + log.findClusterId());
       } else if (!expectedClusterId.equals(cluster.clusterId())) {
@@ -265,7 +296,7 @@ public final class SessionGroup {
             "The server belongs to %s, not to cluster %s"
                 .formatted(cluster.formatName(), expectedClusterId));
       } else {
-        session = new ControlSession(connection, context, jobs);
+        session = new ControlSession(connection, context, SessionGroup.this);
       }
     }
 
@@ -292,9 +323,12 @@ public final class SessionGroup {
 
     @Override
     public TransferSink openSink(long requestId, Class<? extends Message> type, int totalBytes) {
-      return session == null
-          ? ConnectionHandler.super.openSink(requestId, type, totalBytes)
-          : session.openSink(requestId, type, totalBytes);
+      if (session == null) {
+        return ConnectionHandler.super.openSink(requestId, type, totalBytes);
+      }
+      return checkAccess(AccessLevel.DATA)
+          ? session.openSink(requestId, type, totalBytes)
+          : TransferSink.DISCARD;
     }
 
     @Override

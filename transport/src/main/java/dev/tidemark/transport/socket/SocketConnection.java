@@ -66,6 +66,7 @@ public final class SocketConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private Role remoteRole = Role.READ;
   private String remoteName = "";
+  private String remoteKeyId = "";
   private @Nullable String closeReason;
 
   private boolean preambleReceived;
@@ -175,6 +176,11 @@ public final class SocketConnection implements Connection {
   @Override
   public String getRemoteName() {
     return remoteName;
+  }
+
+  @Override
+  public String getRemoteKeyId() {
+    return remoteKeyId;
   }
 
   @Override
@@ -404,6 +410,7 @@ public final class SocketConnection implements Connection {
           stream.completeHandshake(
               reason -> scheduler.execute(() -> closeWithGoodbye(ErrorCode.UNAVAILABLE, reason)));
       remoteName = stream.getRemoteName();
+      remoteKeyId = stream.getRemoteKeyId();
       preambleReceived = true;
       createHandler();
       multiplexer.measureRoundTrip();

@@ -2,6 +2,7 @@ package dev.tidemark.transport.socket;
 
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.transport.tls.CertificateRoles;
+import dev.tidemark.transport.tls.Revocations;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import dev.tidemark.transport.tls.TlsStream;
@@ -75,6 +76,11 @@ final class SocketStream {
   /** Returns the common name in the remote certificate, after {@link #completeHandshake}. */
   String getRemoteName() throws SSLPeerUnverifiedException, CertificateException {
     return tls == null ? "" : CertificateRoles.getRemoteName(tls.getEngine().getSession());
+  }
+
+  /** Returns the ID of the remote certificate's key, after {@link #completeHandshake}. */
+  String getRemoteKeyId() throws SSLPeerUnverifiedException {
+    return tls == null ? "" : Revocations.getRemoteKeyId(tls.getEngine().getSession());
   }
 
   /** Returns whether a read may have ended the TLS handshake, or may have produced output. */

@@ -2,9 +2,13 @@ package dev.tidemark.transport.tls;
 
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -40,24 +44,41 @@ public final class CertificateRoles {
   /** Like {@link #getRemoteName}. The result is never empty. */
   public static String parseName(X509Certificate certificate) throws CertificateException {
     LdapName subject = parseSubject(certificate);
-    return subject.getRdns().reversed().stream()
-        .filter(name -> name.getType().equalsIgnoreCase("CN") && name.getValue() instanceof String)
-        .map(name -> (String) name.getValue())
-        .filter(name -> !name.isEmpty())
-        .findFirst()
-        .orElseGet(subject::toString);
+    for (Rdn rdn : subject.getRdns().reversed()) {
+      List<?> values = listValues(rdn, "CN");
+      if (values.size() > 1 || !values.stream().allMatch(String.class::isInstance)) {
+        throw new CertificateException(
+            "the certificate's name " + rdn + " is ambiguous; expected one CN that is text");
+      }
+      if (!values.isEmpty() && !values.getFirst().equals("")) {
+        return (String) values.getFirst();
+      }
+    }
+    return subject.toString();
   }
 
   public static Role parseRole(X509Certificate certificate) throws CertificateException {
-    List<Rdn> names = parseSubject(certificate).getRdns();
+    List<Object> units = new ArrayList<>();
+    for (Rdn rdn : parseSubject(certificate).getRdns()) {
+      units.addAll(listValues(rdn, "OU"));
+    }
     for (Role role : Role.values()) {
-      if (names.stream()
-          .anyMatch(name -> name.toString().equalsIgnoreCase("OU=" + formatUnit(role)))) {
+      if (units.stream().anyMatch(unit -> formatUnit(role).equalsIgnoreCase(unit.toString()))) {
         return role;
       }
     }
     throw new CertificateException(
         "the certificate has no role; expected OU=tidemark-read, -write, -admin or -server");
+  }
+
+  /** {@link Rdn#getType} and {@link Rdn#getValue} give only one attribute of several. */
+  private static List<?> listValues(Rdn rdn, String type) throws CertificateException {
+    Attribute attribute = rdn.toAttributes().get(type);
+    try {
+      return attribute == null ? List.of() : Collections.list(attribute.getAll());
+    } catch (NamingException invalid) {
+      throw new CertificateException("invalid certificate subject", invalid);
+    }
   }
 
   private static LdapName parseSubject(X509Certificate certificate) throws CertificateException {

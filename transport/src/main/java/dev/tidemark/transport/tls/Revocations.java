@@ -6,6 +6,8 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
 import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /**
  * The client certificates that a server refuses although an authority has signed them. A server's
@@ -29,6 +31,11 @@ public record Revocations(Set<String> names, Set<String> keyIds) {
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
+  }
+
+  /** Returns the key ID of the remote certificate after a handshake. */
+  public static String getRemoteKeyId(SSLSession session) throws SSLPeerUnverifiedException {
+    return computeKeyId((X509Certificate) session.getPeerCertificates()[0]);
   }
 
   public boolean containsCertificate(X509Certificate certificate) throws CertificateException {

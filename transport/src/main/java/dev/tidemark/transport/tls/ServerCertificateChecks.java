@@ -7,7 +7,6 @@ import java.security.KeyException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
-import java.time.Instant;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -27,12 +26,7 @@ final class ServerCertificateChecks {
       throw new CertificateException(
           "the certificate has the role " + material.role() + "; expected SERVER");
     }
-    X509Certificate certificate = material.chain()[0];
-    Instant expiry = certificate.getNotAfter().toInstant();
-    if (expiry.isBefore(Instant.now())) {
-      throw new CertificateException("the certificate expired at " + expiry);
-    }
-    certificate.checkValidity();
+    material.checkValidity();
   }
 
   /**

@@ -45,7 +45,7 @@ public final class TlsCredentials {
   private long lastReloadNanos = System.nanoTime();
   private String lastReloadError = "";
   private @Nullable SSLContext engineContext;
-  private MaterialCheck requirement = _ -> {};
+  private MaterialCheck requirement = TlsMaterial::checkClient;
 
   private TlsCredentials(Path directory, TlsMaterial material) {
     this.directory = directory;

@@ -11,7 +11,10 @@ import java.security.KeyException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -23,6 +26,9 @@ record TlsMaterial(
     Role role,
     X509ExtendedTrustManager trustManager,
     Revocations revocations) {
+  private static final String CLIENT_AUTH_OID = "1.3.6.1.5.5.7.3.2";
+  private static final String ANY_USAGE_OID = "2.5.29.37.0";
+
   record PemFiles(String authorities, String certificate, String key) {}
 
   static PemFiles readFiles(Path directory) throws IOException {
@@ -60,6 +66,25 @@ record TlsMaterial(
         CertificateRoles.parseRole(chain[0]),
         (X509ExtendedTrustManager) factory.getTrustManagers()[0],
         Revocations.NONE);
+  }
+
+  /** Refuses a certificate that has expired or is not valid yet. */
+  void checkValidity() throws CertificateException {
+    Instant expiry = chain[0].getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now())) {
+      throw new CertificateException("the certificate expired at " + expiry);
+    }
+    chain[0].checkValidity();
+  }
+
+  /** Refuses a certificate that every server would refuse from a client. */
+  void checkClient() throws CertificateException {
+    checkValidity();
+    var _ = CertificateRoles.parseName(chain[0]);
+    List<String> usages = chain[0].getExtendedKeyUsage();
+    if (usages != null && !usages.contains(CLIENT_AUTH_OID) && !usages.contains(ANY_USAGE_OID)) {
+      throw new CertificateException("the certificate lacks the extended key usage clientAuth");
+    }
   }
 
   TlsMaterial withRevocations(Revocations newRevocations) {

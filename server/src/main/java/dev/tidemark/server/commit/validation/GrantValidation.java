@@ -7,13 +7,13 @@ import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.protocol.ReservedLabels;
 import dev.tidemark.protocol.Write;
-import dev.tidemark.server.access.AccessPolicy;
 import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.access.AccessPolicy.GrantedCollection;
 import dev.tidemark.server.access.AccessPolicyCache;
+import dev.tidemark.server.access.AccessPolicyCache.StoredPolicy;
 import dev.tidemark.server.commit.lock.MapFootprint;
-import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * those refer to every map of the collection. The stored versions decide, not the vote's claims. No
  * grant covers the definitions, so a writer cannot extend its own rights.
  */
-final class GrantValidation {
+public final class GrantValidation {
   private final Footprint footprint;
   private final Grant grant;
   private final StoreReader store;
@@ -42,38 +42,53 @@ final class GrantValidation {
     this.lastTid = lastTid;
   }
 
+  /** Returns the present grant of the writer of {@code vote}. It reads no disk. */
+  public static Grant resolveGrant(Vote vote, AccessPolicyCache policies) {
+    return policies.getStoredPolicy().resolveGrant(vote.writer(), vote.writerKeyId());
+  }
+
   /** Returns whether {@link #findRefusal} could refuse {@code vote}. It reads no disk. */
   static boolean isNeeded(Vote vote, AccessPolicyCache policies) {
-    if (vote.writer().isEmpty()) {
-      return false;
-    }
-    AccessPolicy policy = policies.findCurrentPolicy();
-    return policy == null || !policy.resolveGrant(vote.writer()).unrestricted();
+    return !resolveGrant(vote, policies).unrestricted() || hasPrimaryLabel(vote);
   }
 
   /** Returns the refusal of a vote that holds its locks, or null. It may block. */
   static @Nullable Refused findRefusal(
       Footprint footprint, ValidationContext context, ReplacedVersions versions) {
-    if (!isNeeded(footprint.vote(), context.accessPolicies())) {
+    Vote vote = footprint.vote();
+    StoredPolicy policy = context.accessPolicies().getStoredPolicy();
+    Grant grant = policy.resolveGrant(vote.writer(), vote.writerKeyId());
+    if (hasPrimaryLabel(vote)) {
+      return new Refused(
+          ErrorCode.PERMISSION_DENIED,
+          "The label '%s' is reserved for the primary's own commits".formatted(vote.label()));
+    }
+    if (grant.unrestricted()) {
       return null;
     }
-    Grant grant;
-    try {
-      grant = context.accessPolicies().loadPolicy().resolveGrant(footprint.vote().writer());
-    } catch (DamagedRecordException damage) {
-      context.damagedRecordCount().increment();
-      return new Refused(
-          ErrorCode.DAMAGED_RECORD,
-          "The access policy cannot be read. If no server has an intact copy, run 'tidemark access reset'. "
-              + damage.getMessage());
-    }
-    return grant.unrestricted()
-        ? null
+    Refused refusal = policy.findWriterRefusal(vote.writer(), vote.writerKeyId());
+    return refusal != null
+        ? refusal
         : new GrantValidation(footprint, grant, versions, context.state().get().getLastTid())
             .findForbiddenWrite();
   }
 
+  /** Returns whether {@code grant} covers the map with the root {@code rootOid}. It may block. */
+  public static boolean isMapGranted(Grant grant, long rootOid, ValidationContext context) {
+    ReplacedVersions versions = new ReplacedVersions(context.store(), ReplacedVersions.UNLIMITED);
+    return grant.unrestricted()
+        || listGrantedMapOids(grant, versions, context.state().get().getLastTid())
+            .contains(rootOid);
+  }
+
+  private static boolean hasPrimaryLabel(Vote vote) {
+    return !vote.writer().isEmpty() && ReservedLabels.isPrimaryLabel(vote.label());
+  }
+
   private @Nullable Refused findForbiddenWrite() {
+    if (ReservedLabels.isMaintenanceLabel(footprint.vote().label())) {
+      return createRefusal("has the reserved label '%s'".formatted(footprint.vote().label()));
+    }
     for (Write write : footprint.objectWrites()) {
       long oid = write.oid();
       long currentTid = store.getCurrentTid(oid);
@@ -89,7 +104,7 @@ final class GrantValidation {
         return createRefusal("writes object " + oid + " outside those collections");
       }
     }
-    LongSet grantedMapOids = listGrantedMapOids();
+    LongSet grantedMapOids = listGrantedMapOids(grant, versions, lastTid);
     for (MapFootprint map : footprint.maps()) {
       if (!map.write().isReadOnly() && !grantedMapOids.contains(map.rootOid())) {
         return createRefusal("changes the map or counter " + map.rootOid());
@@ -106,7 +121,7 @@ final class GrantValidation {
             .anyMatch(grant::containsCollection);
   }
 
-  private LongSet listGrantedMapOids() {
+  private static LongSet listGrantedMapOids(Grant grant, ReplacedVersions versions, long lastTid) {
     LongSet oids = new LongOpenHashSet();
     for (GrantedCollection collection : grant.collections()) {
       byte[] definitions = versions.loadVersion(collection.oid(), lastTid).envelope();
