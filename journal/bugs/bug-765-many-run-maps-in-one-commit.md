@@ -16,8 +16,8 @@
 - **Failed first:** The estimate assumed three merges in every tick. The simulation, whose servers have 256 KiB, then had a commit refused at 138 KiB. It now assumes one for every two levels, and that new runs take the OIDs of merged ones.
 - **Checked:** The case saves all its commits. The cluster that release 0.4 had left stopped started with `-Xmx256m`, and had all 10 commits; `verify` found no problem in 5,150,000 objects.
   That replay took more than 10 s on a busy host.
-- **Cost:** `ApplyBenchmark` with `2000 2 256 4`, twice each on a saturated host, in µs of CPU time for each key: runs 1.72 and 1.55 in release 0.4, and 1.07 and 1.70 with this family's fixes;
-  trees 2.73 and 3.32, and 3.28 and 3.65. The allocated bytes differ by under 4%.
+- **Cost:** `ApplyBenchmark` with `2000 2 256 4`, alternately on a saturated host, in µs of CPU time for each key: runs 1.72, 1.55 and 1.16 in release 0.4, and 1.07, 1.70 and 1.67 with this family's fixes;
+  trees 2.73, 3.32 and 3.88, and 3.28, 3.65 and 3.56. That is within the noise, and the allocated bytes differ by under 5%.
 - **Mixed releases:** One member of 0.4 and two with these fixes took long keys, ticks of 40 maps and large tree commits, with either release as the primary, and then the rise to level 4.
   `verify` found the members equal after each phase.
 - **Remains:** The estimate is no proof: commits that pass a validated one can start further merges, and a merge of ascending keys grows with the depth of its map. Their bytes go to the file.
