@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,11 @@ public final class ChangeFeed<T> implements AutoCloseable {
   @Override
   public void close() {
     snapshot.close();
+  }
+
+  /** Makes the feed return these objects first, before its position advances. */
+  void queueOids(Collection<Long> oids) {
+    pendingOids.addAll(oids);
   }
 
   private void queueChanges() {

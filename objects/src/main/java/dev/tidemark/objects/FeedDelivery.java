@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.objects.StoredSubscription.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -18,12 +19,12 @@ final class FeedDelivery<T> {
 
   final StoredSubscription start;
   final Thread thread;
+  final UnconfirmedOids unconfirmedOids = new UnconfirmedOids();
   private final ObjectDatabase database;
   private final Class<T> type;
   private final Subscription.Handler<T> handler;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private volatile FeedPosition position;
-  private volatile @Nullable FeedPosition firstHandledSnapshot;
   private volatile boolean hasProgressed;
   private volatile @Nullable Throwable failure;
 
@@ -44,20 +45,6 @@ final class FeedDelivery<T> {
   /** Returns the position up to which the handler has returned for every change. */
   Position getPosition() {
     return Position.fromFeed(position);
-  }
-
-  /**
-   * Returns {@code moved}, or an earlier position if the handler may have stored values that
-   * commits up to {@code moved} have replaced. It may have overwritten those of a reset's scan.
-   */
-  Position limitPosition(Position moved) {
-    FeedPosition first = firstHandledSnapshot;
-    if (first == null) {
-      return moved;
-    }
-    FeedPosition reached = position;
-    FeedPosition limit = reached.tid() > first.tid() ? reached : first;
-    return limit.tid() < moved.tid() ? Position.fromFeed(limit) : moved;
   }
 
   /** Returns whether it has come past its start. */
@@ -84,28 +71,37 @@ final class FeedDelivery<T> {
           generation = currentGeneration;
           deliverFeed();
         }
-      } while (!stopSignal.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+      } while (!awaitStop());
     } catch (Throwable e) {
       failure = e;
     }
   }
 
+  private boolean awaitStop() throws InterruptedException {
+    return stopSignal.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   private void deliverFeed() throws Exception {
     try (ChangeFeed<T> feed = database.changesSince(position, type)) {
       start.checkCluster(feed.getSnapshot());
+      if (!hasProgressed) {
+        feed.queueOids(start.repeatOids());
+      }
       List<ChangeFeed.Item<T>> items;
       do {
+        while (unconfirmedOids.isFull() && !awaitStop()) {
+          // The next renewal makes room.
+        }
         items = feed.readBatch();
         if (stopSignal.getCount() == 0) {
           return;
         }
         if (!items.isEmpty()) {
-          if (firstHandledSnapshot == null) {
-            ObjectSnapshot snapshot = feed.getSnapshot();
-            firstHandledSnapshot =
-                FeedPosition.locateTid(snapshot.unwrap(), snapshot.getSnapshotTid());
+          try {
+            handler.handleChanges(new ArrayList<>(items)); // It may modify its list.
+          } finally {
+            unconfirmedOids.addItems(items);
           }
-          handler.handleChanges(items);
         }
         if (feed.getResumeTid() != position.tid()) {
           position = feed.getPosition();

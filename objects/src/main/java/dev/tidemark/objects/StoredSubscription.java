@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.objects.schema.TypeIdentity;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -16,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param position every change up to it has been handled
  * @param clusterId the cluster in which {@code position} was chosen. A restore returns this record
  *     to a valid position, although the handler may have seen commits that it abandoned
- * @param generation rises when a process other than the owner moves {@code position}
+ * @param generation rises with each reset and each addition to {@code repeatOids}, and so makes the
+ *     owner restart its delivery
  * @param renewalCount rises with every write by an owner
  * @param ownerId the {@link Subscription} that delivers, or null
+ * @param ownerStartTid no handler call of that owner has an earlier snapshot
+ * @param repeatOids the objects to deliver again, because a handler may have stored old values
  */
 @StoredType(name = StoredSubscription.TYPE_NAME)
 record StoredSubscription(
@@ -27,7 +31,9 @@ record StoredSubscription(
     UUID clusterId,
     long generation,
     long renewalCount,
-    @Nullable UUID ownerId) {
+    @Nullable UUID ownerId,
+    @StoredField(defaultToEmpty = true) long ownerStartTid,
+    @StoredField(defaultToEmpty = true) Set<Long> repeatOids) {
   static final String TYPE_NAME = "tidemark.Subscription";
 
   /** The stored form of a {@link FeedPosition}, whose own stored name an application may use. */
@@ -49,7 +55,8 @@ record StoredSubscription(
     return writeRecord(
         database,
         name,
-        (_, stored) -> {
+        (transaction, reference) -> {
+          StoredSubscription stored = transaction.get(reference);
           if (!stored.typeNames.isEmpty() && Collections.disjoint(stored.typeNames, typeNames)) {
             throw new SchemaException(
                 "The subscription %s delivers the type %s, not %s. Choose another name, or call deleteSubscription"
@@ -61,7 +68,9 @@ record StoredSubscription(
               stored.clusterId,
               stored.generation,
               stored.renewalCount,
-              stored.ownerId);
+              stored.ownerId,
+              stored.ownerStartTid,
+              stored.repeatOids);
         });
   }
 
@@ -69,24 +78,8 @@ record StoredSubscription(
     writeRecord(
         database,
         name,
-        (transaction, stored) -> {
-          FeedPosition located = FeedPosition.locateTid(transaction.unwrap(), position.tid());
-          if (position.epochId() != null && !position.equals(located)) {
-            throw position.createDivergedError();
-          }
-          if (position.tid() > transaction.getSnapshotTid()) {
-            throw new IllegalArgumentException(
-                "position has the TID %s, above the last one, %s"
-                    .formatted(position.tid(), transaction.getSnapshotTid()));
-          }
-          return new StoredSubscription(
-              stored.typeNames,
-              Position.fromFeed(located),
-              transaction.unwrap().getClusterId(),
-              stored.generation + 1,
-              stored.renewalCount,
-              stored.ownerId);
-        });
+        (transaction, reference) ->
+            SubscriptionReset.resetRecord(transaction, reference, position));
   }
 
   /** Returns false if there is no record {@code name}. */
@@ -99,20 +92,49 @@ record StoredSubscription(
     return stored.isPresent();
   }
 
-  StoredSubscription withOwner(@Nullable UUID newOwnerId, Position newPosition) {
-    return new StoredSubscription(
-        typeNames, newPosition, clusterId, generation, renewalCount + 1, newOwnerId);
-  }
-
-  /** Makes the owner deliver the changes after {@code earlier} again. */
-  StoredSubscription rewindTo(Position earlier) {
+  StoredSubscription assignOwner(@Nullable UUID newOwnerId, long startTid) {
     return new StoredSubscription(
         typeNames,
-        earlier.tid() < position.tid() ? earlier : position,
+        position,
         clusterId,
+        generation,
+        renewalCount + 1,
+        newOwnerId,
+        startTid,
+        repeatOids);
+  }
+
+  /** A delivery passes {@link #repeatOids} to its handler before it advances. */
+  StoredSubscription advanceTo(Position reached) {
+    return reached.tid() <= position.tid()
+        ? this
+        : new StoredSubscription(
+            typeNames,
+            reached,
+            clusterId,
+            generation,
+            renewalCount,
+            ownerId,
+            ownerStartTid,
+            Set.of());
+  }
+
+  StoredSubscription addRepeatOids(Set<Long> oids) {
+    Set<Long> union = new HashSet<>(repeatOids);
+    union.addAll(oids);
+    return moveTo(position, clusterId, union);
+  }
+
+  StoredSubscription moveTo(Position newPosition, UUID newClusterId, Set<Long> newRepeatOids) {
+    return new StoredSubscription(
+        typeNames,
+        newPosition,
+        newClusterId,
         generation + 1,
         renewalCount,
-        ownerId);
+        ownerId,
+        ownerStartTid,
+        newRepeatOids);
   }
 
   /** Throws unless {@code snapshot} is of the cluster in which the position was chosen. */
@@ -124,7 +146,7 @@ record StoredSubscription(
   }
 
   private interface Change {
-    StoredSubscription apply(ObjectTransaction transaction, StoredSubscription stored);
+    StoredSubscription apply(ObjectTransaction transaction, Ref<StoredSubscription> reference);
   }
 
   /** It writes even an equal record, so that a certificate that may not do so fails here. */
@@ -146,7 +168,7 @@ record StoredSubscription(
                   reference = transaction.create(createAtSnapshot(transaction));
                   subscriptions.put(transaction, name, reference);
                 }
-                transaction.update(reference, stored -> change.apply(transaction, stored));
+                transaction.set(reference, change.apply(transaction, reference));
                 return reference;
               });
         });
@@ -159,6 +181,8 @@ record StoredSubscription(
         snapshot.unwrap().getClusterId(),
         0,
         0,
-        null);
+        null,
+        0,
+        Set.of());
   }
 }

@@ -1,10 +1,13 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.base.concurrent.DaemonThreads;
+import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.objects.StoredSubscription.Position;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.Tids;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,10 +27,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Of all subscriptions with one name, one is the <i>owner</i> and delivers. While the database
  * has a commit after the stored position, the owner writes its record at every tick, also during a
- * long call of the handler. Another one takes over if the record has no owner, or stays unwritten
- * although there is such a commit. Those writes do not count as commits, so an idle database stays
- * idle. A replaced owner may still be in its handler, with old values; when that returns, it
- * rewinds the position, so that the new owner delivers those objects again.
+ * long call of the handler; otherwise it writes it every 10 minutes. Another one takes over if the
+ * record has no owner, or the owner misses either kind of write. Those writes do not count as
+ * commits. A replaced owner may still be in its handler, with old values; when that returns, it
+ * lists those objects in the record, and the new owner delivers them again. {@code
+ * models/subscription.pml} checks these rules.
  */
 public final class Subscription implements AutoCloseable {
   /** The label of every commit that creates, changes or deletes a subscription's stored state. */
@@ -42,6 +46,9 @@ public final class Subscription implements AutoCloseable {
 
   /** An idle position is advanced too, so that it stays within the change log. */
   private static final int IDLE_SAVE_TICKS = 600;
+
+  /** A standby's limit for that write. It allows for an owner whose ticks take longer. */
+  private static final int IDLE_TAKEOVER_TICKS = 660;
 
   private static final int MAX_BACKOFF_TICKS = 30;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
@@ -68,21 +75,31 @@ public final class Subscription implements AutoCloseable {
   // Only the thread writes the fields below.
   private volatile @Nullable FeedDelivery<?> delivery;
   private volatile @Nullable Throwable failure;
+
+  /** The last delivery, until its end is stored or the subscription is deleted. */
+  private volatile @Nullable FeedDelivery<?> unsavedDelivery;
+
   private int backoffTicks;
   private int remainingBackoffTicks;
 
   /** The position that this owner last read or wrote. */
   private Position savedPosition = new Position(0, null);
 
-  /** The record's value at the last tick, and the ticks that have counted since it changed. */
+  /** The record's value at the last tick, and the ticks since it changed. */
   private long renewalCount;
 
   private int unchangedTicks;
+
+  /** The ticks for which a standby has seen that the owner's write is due. */
+  private int overdueTicks;
 
   /** No commit of an application is in {@code (idleStartTid, idleEndTid]}. */
   private long idleStartTid;
 
   private long idleEndTid;
+
+  /** The TID of the first commit in that range, or 0. */
+  private long firstIdleTid;
 
   <T> Subscription(
       ObjectDatabase database,
@@ -127,6 +144,9 @@ public final class Subscription implements AutoCloseable {
   /**
    * Stops the delivery, stores the position, and lets another process take over at once. It waits
    * up to 30 s for the handler, unless the handler calls it.
+   *
+   * @throws TidemarkException if the last calls of the handler could not be recorded in that time.
+   *     The subscription keeps trying while its client is open
    */
   @Override
   public void close() {
@@ -138,6 +158,20 @@ public final class Subscription implements AutoCloseable {
     if (current == null || !current.thread.equals(Thread.currentThread())) {
       DaemonThreads.joinThreads(List.of(thread), CLOSE_TIMEOUT);
     }
+    if (hasUnsavedCalls()) {
+      throw new TidemarkException(
+          ("The subscription %s could not record the last calls of its handler. If another subscriber"
+                  + " has taken over, they may have left old values in the target. It keeps trying"
+                  + " while its client is open")
+              .formatted(name),
+          failure);
+    }
+  }
+
+  /** Returns whether an ended delivery has handler calls that the record does not account for. */
+  private boolean hasUnsavedCalls() {
+    FeedDelivery<?> unsaved = unsavedDelivery;
+    return unsaved != null && !unsaved.thread.isAlive() && unsaved.unconfirmedOids.getCount() > 0;
   }
 
   private boolean isClosed() {
@@ -147,17 +181,24 @@ public final class Subscription implements AutoCloseable {
   private void runTicks() {
     try {
       while (!isClosed() || delivery != null) {
-        runTick();
+        boolean hasSucceeded = runTick();
         FeedDelivery<?> current = delivery;
         if (!isClosed()) {
           var _ = closeSignal.await(tickInterval.toNanos(), TimeUnit.NANOSECONDS);
         } else if (current != null) {
           current.requestStop();
-          var _ = current.thread.join(tickInterval);
+          if (hasSucceeded) {
+            var _ = current.thread.join(tickInterval);
+          } else {
+            Thread.sleep(tickInterval);
+          }
         }
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       failure = e;
+      if (e instanceof CancellationException) {
+        unsavedDelivery = null;
+      }
       LOG.error("The subscription {} has ended: {}", name, e.toString());
       FeedDelivery<?> current = delivery;
       if (current != null) {
@@ -167,8 +208,8 @@ public final class Subscription implements AutoCloseable {
     }
   }
 
-  /** Throws only if the subscription cannot continue. */
-  private void runTick() {
+  /** Returns false after a failure, and throws only if the subscription cannot continue. */
+  private boolean runTick() {
     FeedDelivery<?> current = delivery;
     boolean hasEnded = current != null && !current.thread.isAlive();
     try {
@@ -180,19 +221,22 @@ public final class Subscription implements AutoCloseable {
       } else {
         maintainDelivery(current, stored);
       }
+      return true;
     } catch (IllegalStateException deletedOrClientClosed) {
       throw deletedOrClientClosed;
     } catch (RuntimeException e) {
-      if (isClosed()) {
+      if (isClosed() && (current == null || (hasEnded && !hasUnsavedCalls()))) {
         throw e;
       }
       recordFailure(e);
+      return false;
     }
   }
 
   private StoredSubscription readRecord() {
     StoredSubscription stored = database.read(this::getRecord);
     unchangedTicks = stored.renewalCount() == renewalCount ? unchangedTicks + 1 : 0;
+    overdueTicks = unchangedTicks == 0 ? 0 : overdueTicks;
     renewalCount = stored.renewalCount();
     return stored;
   }
@@ -213,26 +257,31 @@ public final class Subscription implements AutoCloseable {
       remainingBackoffTicks--;
       return;
     }
-    if (!isAvailable) {
-      if (unchangedTicks == TAKEOVER_STEP_TICKS && !needsSave(stored)) {
-        unchangedTicks--;
-      }
-      if (unchangedTicks < 2 * TAKEOVER_STEP_TICKS) {
-        return;
-      }
+    if (!isAvailable && !hasOwnerMissedWrite(stored)) {
+      return;
     }
     StoredSubscription acquired =
         database.<@Nullable StoredSubscription>run(
             transaction ->
                 getRecord(transaction).equals(stored)
-                    ? writeRecord(transaction, stored.withOwner(id, stored.position()))
+                    ? writeRecord(transaction, stored.assignOwner(id, transaction.getSnapshotTid()))
                     : null);
     if (acquired != null) {
       savedPosition = acquired.position();
       FeedDelivery<?> started = deliveryFactory.apply(acquired);
       delivery = started;
+      unsavedDelivery = started;
       started.thread.start();
     }
+  }
+
+  private boolean hasOwnerMissedWrite(StoredSubscription stored) {
+    if (overdueTicks > 0
+        || unchangedTicks >= IDLE_TAKEOVER_TICKS
+        || (unchangedTicks >= TAKEOVER_STEP_TICKS && needsSave(stored))) {
+      overdueTicks++;
+    }
+    return overdueTicks > TAKEOVER_STEP_TICKS;
   }
 
   private void maintainDelivery(FeedDelivery<?> current, StoredSubscription stored) {
@@ -249,6 +298,7 @@ public final class Subscription implements AutoCloseable {
 
   private void finishDelivery(FeedDelivery<?> ended) {
     savePosition(ended, true);
+    unsavedDelivery = null;
     delivery = null;
     Throwable deliveryFailure = ended.getFailure();
     if (deliveryFailure != null) {
@@ -258,21 +308,31 @@ public final class Subscription implements AutoCloseable {
 
   private void savePosition(FeedDelivery<?> current, boolean hasEnded) {
     Position reached = current.getPosition();
-    savedPosition =
+    int endedCount = current.unconfirmedOids.getCount();
+    boolean isConfirmed =
         database.run(
             transaction -> {
               StoredSubscription stored = getRecord(transaction);
-              if (!id.equals(stored.ownerId())) {
-                if (hasEnded) {
-                  writeRecord(transaction, stored.rewindTo(savedPosition));
-                }
-                return savedPosition;
+              boolean isOwner = id.equals(stored.ownerId());
+              boolean isCurrent = isOwner && stored.generation() == current.start.generation();
+              StoredSubscription next = stored;
+              if (isCurrent) {
+                next = next.advanceTo(reached);
+              } else if (hasEnded && endedCount > 0) {
+                next = next.addRepeatOids(current.unconfirmedOids.copyOids());
               }
-              boolean wasMoved = stored.generation() != current.start.generation();
-              Position position = wasMoved ? current.limitPosition(stored.position()) : reached;
-              writeRecord(transaction, stored.withOwner(hasEnded ? null : id, position));
-              return position;
+              if (isOwner) {
+                next = next.assignOwner(hasEnded ? null : id, stored.ownerStartTid());
+              }
+              if (!next.equals(stored)) {
+                writeRecord(transaction, next);
+              }
+              return isCurrent;
             });
+    if (isConfirmed) {
+      current.unconfirmedOids.confirmPrefix(endedCount);
+      savedPosition = reached;
+    }
   }
 
   private StoredSubscription writeRecord(ObjectTransaction transaction, StoredSubscription value) {
@@ -280,21 +340,25 @@ public final class Subscription implements AutoCloseable {
     return value;
   }
 
-  /** Returns whether a commit other than the subscriptions' follows the stored position. */
+  /** Returns whether something remains to be delivered, or the idle position has become old. */
   private boolean needsSave(StoredSubscription stored) {
+    if (!stored.repeatOids().isEmpty()) {
+      return true;
+    }
     long positionTid = stored.position().tid();
-    if (positionTid < idleStartTid || positionTid > idleEndTid) {
+    if (positionTid != idleStartTid) {
       idleStartTid = positionTid;
       idleEndTid = positionTid;
+      firstIdleTid = 0;
     }
     long lastTid = database.getClient().getLastTid();
     try {
       if (lastTid > idleEndTid
-          && database
+          && !database
               .getClient()
               .getHistory()
               .listCommits(idleEndTid, lastTid, CommitFilter.ALL)
-              .anyMatch(commit -> !commit.details().label().equals(LABEL))) {
+              .allMatch(commit -> extendIdleRange(commit.details()))) {
         return true;
       }
     } catch (SnapshotTooOldException | HistoryDivergedException _) {
@@ -302,6 +366,17 @@ public final class Subscription implements AutoCloseable {
     }
     idleEndTid = Math.max(idleEndTid, lastTid);
     return false;
+  }
+
+  /**
+   * Returns false for a commit of an application, and for one long after the position. The first
+   * commit of a subscriber tells the position's age, even if none runs for a whole idle interval.
+   */
+  private boolean extendIdleRange(CommitDetails commit) {
+    firstIdleTid = firstIdleTid == 0 ? commit.tid() : firstIdleTid;
+    Duration age = Duration.between(Tids.toInstant(firstIdleTid), Tids.toInstant(commit.tid()));
+    return commit.label().equals(LABEL)
+        && age.compareTo(tickInterval.multipliedBy(IDLE_TAKEOVER_TICKS)) < 0;
   }
 
   private void clearFailure() {

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.GarbageOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -188,7 +189,14 @@ class SubscriptionTest {
             tx.set(
                 getReference(tx),
                 new StoredSubscription(
-                    stored.typeNames(), stored.position(), UUID.randomUUID(), 0, 0, null)));
+                    stored.typeNames(),
+                    stored.position(),
+                    UUID.randomUUID(),
+                    0,
+                    0,
+                    null,
+                    0,
+                    Set.of())));
     createNote("skipped");
 
     try (Subscription subscription = subscribe(database, this::recordTexts)) {
