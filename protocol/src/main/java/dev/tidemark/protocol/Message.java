@@ -576,6 +576,8 @@ public sealed interface Message {
    * @param wallMicros the sender's wall clock
    * @param clusterMicros the sender's estimate of the cluster's time, or 0 if it has none
    * @param maxFormatLevel the highest format level that the sender supports, or 0. Tagged
+   * @param needsShorterHistory whether the sender is low on disk space, and a higher horizon would
+   *     free some. Tagged
    */
   record Barrier(
       int memberId,
@@ -585,7 +587,8 @@ public sealed interface Message {
       long heapBytes,
       long wallMicros,
       long clusterMicros,
-      int maxFormatLevel)
+      int maxFormatLevel,
+      boolean needsShorterHistory)
       implements PrimaryRequest {}
 
   /**
@@ -651,8 +654,13 @@ public sealed interface Message {
     }
   }
 
-  /** {@code clusterMicros} is the cluster's time on the primary, or 0 if it is unknown. */
-  record BarrierProposed(long clusterMicros) implements PrimaryReply {}
+  /**
+   * The primary has taken a {@link Barrier}.
+   *
+   * @param clusterMicros the cluster's time on the primary, or 0 if it is unknown
+   * @param horizonTid the horizon that the primary has applied, or 0. Tagged
+   */
+  record BarrierProposed(long clusterMicros, long horizonTid) implements PrimaryReply {}
 
   record Done(long requiredTid) implements PrimaryReply {}
 

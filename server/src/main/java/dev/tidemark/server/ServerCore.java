@@ -450,10 +450,11 @@ public final class ServerCore {
             commitContext.settings().heapBytes(),
             commitContext.clock().getWallMicros(),
             commitContext.clock().getClusterMicros(),
-            formatGate.maxLevel()),
-        () -> {
+            formatGate.maxLevel(),
+            commitContext.needsShorterHistory()),
+        primaryHorizonTid -> {
           barriers.recordProposedRound();
-          applyGate.onPrimaryHorizon(0);
+          applyGate.onPrimaryHorizon(primaryHorizonTid);
         });
   }
 

@@ -261,7 +261,8 @@ class CommitAdmissionTest {
   void newPrimaryKnowsTheHeapOfAMemberThatIsDown() {
     ScriptedServer first = new ScriptedServer();
     first.members.add(new Member(1, "client-1", "peer-1", false));
-    first.submitBarrier(new Barrier(1, 1, Long.MAX_VALUE, Long.MAX_VALUE / 2, 7 * MIB, 0, 0, 0));
+    first.submitBarrier(
+        new Barrier(1, 1, Long.MAX_VALUE, Long.MAX_VALUE / 2, 7 * MIB, 0, 0, 0, false));
     ScriptedServer second = first.createNextPrimary();
     ScriptedServer.Client writer = second.connect();
     writer.call(new AllocateOids(1, 0));

@@ -172,17 +172,9 @@ final class MessageDecoder {
       case RENEW_RESERVATION -> new RenewReservation(in.getLong());
       case RESERVED -> new Reserved(in.getLong(), in.getLongs(MAX_ELEMENTS), in.getLong());
       case ALLOCATE_OIDS -> new AllocateOids(in.getInt(), in.getLong(), in.getLong());
-      case BARRIER ->
-          new Barrier(
-              in.getInt(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              (int) TaggedFields.read(in).getLong(Tag.MAX_FORMAT_LEVEL, 0));
-      case BARRIER_PROPOSED -> new BarrierProposed(in.getLong());
+      case BARRIER -> decodeBarrier(in);
+      case BARRIER_PROPOSED ->
+          new BarrierProposed(in.getLong(), TaggedFields.read(in).getLong(Tag.HORIZON_TID, 0));
       case VOTED -> new Voted(in.getLong());
       case SAVED -> new Saved(in.getLong());
       case CONFLICT -> {
@@ -200,6 +192,27 @@ final class MessageDecoder {
       case ADMIN_REQUEST -> new AdminRequest(in.getString(), in.getBytes());
       case ADMIN_REPLY -> new AdminReply(in.getBytes());
     };
+  }
+
+  private static Barrier decodeBarrier(FieldReader in) {
+    int memberId = in.getInt();
+    long nonce = in.getLong();
+    long oldestSnapshotTid = in.getLong();
+    long availableBytes = in.getLong();
+    long heapBytes = in.getLong();
+    long wallMicros = in.getLong();
+    long clusterMicros = in.getLong();
+    TaggedFields fields = TaggedFields.read(in);
+    return new Barrier(
+        memberId,
+        nonce,
+        oldestSnapshotTid,
+        availableBytes,
+        heapBytes,
+        wallMicros,
+        clusterMicros,
+        (int) fields.getLong(Tag.MAX_FORMAT_LEVEL, 0),
+        fields.getLong(Tag.NEEDS_SHORTER_HISTORY, 0) != 0);
   }
 
   private static Pong decodePong(FieldReader in) {

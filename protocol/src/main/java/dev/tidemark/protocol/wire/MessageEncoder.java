@@ -208,9 +208,12 @@ final class MessageEncoder {
             .putLong(m.wallMicros())
             .putLong(m.clusterMicros());
         TaggedFields.putLong(out, Tag.MAX_FORMAT_LEVEL, m.maxFormatLevel(), 0);
+        TaggedFields.putLong(out, Tag.NEEDS_SHORTER_HISTORY, m.needsShorterHistory() ? 1 : 0, 0);
       }
-      case BarrierProposed m ->
-          out.putEnum(MessageType.BARRIER_PROPOSED).putLong(m.clusterMicros());
+      case BarrierProposed m -> {
+        out.putEnum(MessageType.BARRIER_PROPOSED).putLong(m.clusterMicros());
+        TaggedFields.putLong(out, Tag.HORIZON_TID, m.horizonTid(), 0);
+      }
       case Voted m -> out.putEnum(MessageType.VOTED).putLong(m.timeoutMillis());
       case Conflict m -> {
         out.putEnum(MessageType.CONFLICT)

@@ -31,7 +31,9 @@ final class TaggedFields {
     SERVER_ADDRESSES,
     GARBAGE_FLAGS,
     REQUIRED_POSITION,
-    WRITER_KEY_ID
+    WRITER_KEY_ID,
+    NEEDS_SHORTER_HISTORY,
+    HORIZON_TID
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -167,7 +167,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
       case CollectGarbage collection -> reply.accept(collector.answerRequest(collection));
       case Barrier barrier -> {
         logBarrier(barrier);
-        reply.accept(new BarrierProposed(context.clock().getClusterMicros()));
+        reply.accept(
+            new BarrierProposed(
+                context.clock().getClusterMicros(), context.state().get().getHorizonTid()));
       }
     }
   }
@@ -265,6 +267,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     recordHeap(barrier.memberId(), barrier.heapBytes());
     formatLevels.recordReport(barrier.memberId(), barrier.maxFormatLevel(), nowNanos);
     horizonPolicy.pin(barrier.oldestSnapshotTid(), nowNanos);
+    horizonPolicy.recordSpaceReport(barrier.memberId(), barrier.needsShorterHistory(), nowNanos);
     diskBudget.recordReport(barrier.memberId(), barrier.availableBytes(), nowNanos);
     context
         .clock()
@@ -297,8 +300,9 @@ final class CommitCoordinator implements PrimaryEndpoint {
         horizonPolicy.computeHorizon(
             timeline,
             context.state().get().getHorizonTid(),
-            environment.store().getHistoryBytes(),
-            environment.diskSpace().get(),
+            context.needsShorterHistory()
+                || horizonPolicy.isMajorityUnderPressure(
+                    environment.log().listVoterIds(), nowNanos),
             nowNanos);
     long commitFloorTid = timeline.getTidBefore(context.settings().commitIdLifetime());
     proposer.propose(

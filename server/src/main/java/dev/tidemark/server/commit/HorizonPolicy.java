@@ -1,13 +1,15 @@
 package dev.tidemark.server.commit;
 
-import dev.tidemark.server.context.DiskSpace;
 import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * gradually, so that it stops as soon as enough space is reclaimed. The commit scheduler owns it.
  */
 final class HorizonPolicy {
-  /** Freed space lags behind the horizon, so the margin grows with the history. */
-  private static final int MAX_HISTORY_BYTES_PER_FREE_BYTE = 16;
+  /** Servers report every second. One that has stopped is no help to a majority. */
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final Duration MIN_RETENTION = Duration.ofSeconds(10);
 
@@ -25,7 +27,13 @@ final class HorizonPolicy {
 
   private record Pin(long reportNanos, long tid) {}
 
+  private record SpaceReport(long reportNanos, boolean needsShorterHistory) {}
+
   private final ServerSettings settings;
+  private final Map<Integer, SpaceReport> reportsByMemberId = new HashMap<>();
+
+  /** Stands for a voter that has not reported in this term. */
+  private final SpaceReport initialReport;
 
   /** A sliding minimum: both the times and the TIDs ascend. */
   private final Deque<Pin> pins = new ArrayDeque<>();
@@ -36,7 +44,26 @@ final class HorizonPolicy {
   /** A new primary knows no pins, so it holds everything until the servers have reported. */
   HorizonPolicy(ServerSettings settings, long nowNanos) {
     this.settings = settings;
+    initialReport = new SpaceReport(nowNanos, false);
     pin(0, nowNanos);
+  }
+
+  void recordSpaceReport(int memberId, boolean needsShorterHistory, long nowNanos) {
+    reportsByMemberId.put(memberId, new SpaceReport(nowNanos, needsShorterHistory));
+  }
+
+  /**
+   * Returns whether every majority of the running voters has one that needs a shorter history. Any
+   * other member that is full falls behind instead, so that one small disk costs no history.
+   */
+  boolean isMajorityUnderPressure(List<Integer> voterIds, long nowNanos) {
+    List<SpaceReport> reports =
+        voterIds.stream()
+            .map(id -> reportsByMemberId.getOrDefault(id, initialReport))
+            .filter(report -> nowNanos - report.reportNanos() < REPORT_LIFETIME_NANOS)
+            .toList();
+    long ampleCount = reports.stream().filter(report -> !report.needsShorterHistory()).count();
+    return ampleCount < reports.size() && ampleCount <= voterIds.size() / 2;
   }
 
   void pin(long snapshotTid, long nowNanos) {
@@ -56,12 +83,10 @@ final class HorizonPolicy {
   }
 
   /** Returns the successor of {@code horizonTid}. Call it once a second. */
-  long computeHorizon(
-      Timeline timeline, long horizonTid, long historyBytes, DiskSpace disk, long nowNanos) {
+  long computeHorizon(Timeline timeline, long horizonTid, boolean isUnderPressure, long nowNanos) {
     long pinnedTid = getPinnedTid(nowNanos);
     Duration retention = settings.historyRetention();
-    if (historyBytes / MAX_HISTORY_BYTES_PER_FREE_BYTE > disk.freeBytes()
-        || disk.freeBytes() < settings.getLowSpaceBytes()) {
+    if (isUnderPressure) {
       Duration previous =
           shortenedRetention == null ? timeline.getAge(horizonTid) : shortenedRetention;
       // While a pin holds the horizon, more shortening would take effect at once when it ends.

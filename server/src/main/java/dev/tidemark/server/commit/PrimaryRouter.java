@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,17 +186,17 @@ public final class PrimaryRouter {
 
   /**
    * On the commit scheduler, sends a barrier if a primary is ready, and otherwise drops it. Runs
-   * {@code onProposed} once the primary has taken it.
+   * {@code onProposed} with the primary's horizon, once the primary has taken it.
    */
-  public void submitBarrier(Barrier barrier, Runnable onProposed) {
+  public void submitBarrier(Barrier barrier, LongConsumer onProposed) {
     PrimaryEndpoint current = endpoint;
     if (current != null && current.isReady()) {
       long sentNanos = scheduler.getNanos();
       current.submit(
           ReceivedRequest.createUncharged(barrier, null),
           reply -> {
-            if (reply instanceof BarrierProposed(long primaryMicros)) {
-              onProposed.run();
+            if (reply instanceof BarrierProposed(long primaryMicros, long horizonTid)) {
+              onProposed.accept(horizonTid);
               if (!isPrimary()) {
                 context.clock().adoptPrimaryTime(primaryMicros, sentNanos);
               }

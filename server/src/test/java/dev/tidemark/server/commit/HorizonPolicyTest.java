@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.server.context.DiskSpace;
 import dev.tidemark.server.context.ServerSettings;
+import dev.tidemark.server.context.SpaceLimits;
 import dev.tidemark.server.state.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,8 @@ class HorizonPolicyTest {
   private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
   private static final long BYTES_PER_SECOND = 12_600_000;
   private static final long AMPLE_BYTES = 1L << 50;
+  private static final SpaceLimits LIMITS =
+      new SpaceLimits(ServerSettings.DEFAULTS.minFreeBytes(), 512 << 20);
 
   private final HorizonPolicy policy = new HorizonPolicy(ServerSettings.DEFAULTS, 0);
   private Timeline timeline = new Timeline(List.of(new Timeline.Sample(0, 0)));
@@ -93,6 +96,31 @@ class HorizonPolicyTest {
     assertThat(getHistorySeconds()).isBetween(6 * 3600L, 9 * 3600L);
   }
 
+  @Test
+  void onlyVotersThatAMajorityNeedsShortenHistory() {
+    List<Integer> voterIds = List.of(0, 1, 2);
+    long laterNanos = TimeUnit.SECONDS.toNanos(10);
+    policy.recordSpaceReport(2, true, 0);
+    policy.recordSpaceReport(3, true, 0);
+    assertThat(policy.isMajorityUnderPressure(voterIds, 0)).isFalse();
+
+    policy.recordSpaceReport(1, true, 0);
+    assertThat(policy.isMajorityUnderPressure(voterIds, 0)).isTrue();
+
+    policy.recordSpaceReport(0, false, laterNanos);
+    assertThat(policy.isMajorityUnderPressure(voterIds, laterNanos))
+        .as("two voters are down")
+        .isFalse();
+
+    policy.recordSpaceReport(2, true, laterNanos);
+    assertThat(policy.isMajorityUnderPressure(voterIds, laterNanos))
+        .as("one voter is down")
+        .isTrue();
+
+    policy.recordSpaceReport(1, false, laterNanos);
+    assertThat(policy.isMajorityUnderPressure(voterIds, laterNanos)).isFalse();
+  }
+
   private void runTicks(long tickCount) {
     for (long tick = 0; tick < tickCount; tick++) {
       timeline = timeline.advance(1000, ++lastTid);
@@ -102,7 +130,10 @@ class HorizonPolicyTest {
           Math.max(
               horizonTid,
               policy.computeHorizon(
-                  timeline, horizonTid, BYTES_PER_SECOND * getHistorySeconds(), disk, nowNanos));
+                  timeline,
+                  horizonTid,
+                  LIMITS.isSpaceLow(disk.freeBytes(), BYTES_PER_SECOND * getHistorySeconds()),
+                  nowNanos));
     }
   }
 
