@@ -9,9 +9,11 @@ import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
+import org.springframework.aop.support.AbstractGenericPointcutAdvisor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.PriorityOrdered;
-import org.springframework.transaction.interceptor.BeanFactoryTransactionAttributeSourceAdvisor;
+import org.springframework.transaction.interceptor.TransactionInterceptor;
 
 /**
  * Lets Spring's transaction interceptor run a method more than once. By itself, a second attempt
@@ -79,13 +81,18 @@ final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered 
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (bean instanceof BeanFactoryTransactionAttributeSourceAdvisor advisor
-        && advisor.getAdvice() instanceof MethodInterceptor interceptor) {
-      MethodInterceptor repeatable =
-          invocation -> new Invocation((ProxyMethodInvocation) invocation).runThrough(interceptor);
-      advisor.setAdvice(repeatable);
+    if (bean instanceof AbstractBeanFactoryPointcutAdvisor advisor
+        && advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
+      advisor.setAdvice(wrapInterceptor(interceptor));
+    } else if (bean instanceof AbstractGenericPointcutAdvisor advisor
+        && advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
+      advisor.setAdvice(wrapInterceptor(interceptor));
     }
     return bean;
+  }
+
+  private static MethodInterceptor wrapInterceptor(MethodInterceptor interceptor) {
+    return invocation -> new Invocation((ProxyMethodInvocation) invocation).runThrough(interceptor);
   }
 
   @Override

@@ -25,7 +25,10 @@ import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.boot.health.contributor.HealthIndicator;
@@ -37,12 +40,15 @@ import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.NestedTransactionNotSupportedException;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionManager;
 import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.TransactionTimedOutException;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.annotation.Isolation;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.interceptor.MatchAlwaysTransactionAttributeSource;
+import org.springframework.transaction.interceptor.TransactionInterceptor;
 import org.springframework.transaction.support.SimpleTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -199,6 +205,28 @@ class TidemarkAutoConfigurationTest {
           }
         });
     assertThat(outcomes).hasSize(3);
+    assertThat(readCount()).isEqualTo(1);
+  }
+
+  @Test
+  void anApplicationsOwnAdvisorThrowsNoExceptionOfAnEarlierAttempt() throws Exception {
+    TransactionManager manager = context.getBean(TidemarkTransactionManager.class);
+    Advisor advisor =
+        new DefaultPointcutAdvisor(
+            new TransactionInterceptor(manager, new MatchAlwaysTransactionAttributeSource()));
+    ProxyFactory factory = new ProxyFactory(new Scopes());
+    factory.addAdvisor(
+        (Advisor) context.getAutowireCapableBeanFactory().initializeBean(advisor, "advisor"));
+    server.injectConflict();
+    ((Scopes) factory.getProxy())
+        .runRequired(
+            () -> {
+              recordOutcome();
+              increment();
+              if (outcomes.isEmpty()) {
+                throw new IOException();
+              }
+            });
     assertThat(readCount()).isEqualTo(1);
   }
 
