@@ -24,6 +24,7 @@ import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.replication.microraft.store.UnpackedLog;
 import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.testkit.MachineFaults;
@@ -85,6 +86,8 @@ class FormatFixturesTest {
         LocalCluster cluster = LocalCluster.builder(root.resolve("cluster")).create()) {
       // The marker of an earlier run would show this copy to be outdated.
       MachineFaults.deleteMarker(cluster.getConfig(0));
+      UnpackedLog.recordAsOriginal(
+          cluster.getConfig(0), cluster.getDataDirectory(0).resolve("log"));
       cluster.start();
       try (TidemarkClient client = connectClient(cluster, "cache")) {
         assertByteObjects(client);
