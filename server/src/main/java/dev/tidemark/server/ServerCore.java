@@ -38,6 +38,7 @@ import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import java.util.HashMap;
@@ -117,10 +118,10 @@ public final class ServerCore {
     MapEvaluator evaluator =
         new MapEvaluator(
             environment.store(),
-            MapEvaluator.createOverflow(
+            new EnvelopeBuffer.Overflow(
                 environment.spoolDirectory().disk(),
                 environment.spoolDirectory().path(),
-                settings.heapBytes()));
+                MapEvaluator.computeBufferedBytes(settings.heapBytes())));
     stateMachine =
         new StateMachine(
             checkpoint,

@@ -28,6 +28,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.StoreFiles;
+import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.storage.run.EnvelopeBuffer.Overflow;
 import dev.tidemark.storage.segment.NodeMirroringStore;
 import dev.tidemark.storage.segment.NodeMirrors;
@@ -87,8 +88,10 @@ public final class SuccessorState {
                 checkpoint,
                 log,
                 mirroringStore,
-                MapEvaluator.createOverflow(
-                    Disk.SYSTEM, target.path(), Runtime.getRuntime().maxMemory()),
+                new EnvelopeBuffer.Overflow(
+                    Disk.SYSTEM,
+                    target.path(),
+                    MapEvaluator.computeBufferedBytes(Runtime.getRuntime().maxMemory())),
                 dataLossAccepted);
         mirroringStore.repairNodes();
       }

@@ -1,7 +1,6 @@
 package dev.tidemark.server.state;
 
 import dev.tidemark.base.HeapShare;
-import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.Mutation;
 import dev.tidemark.protocol.Mutation.MapOperations;
 import dev.tidemark.protocol.Mutation.WholeVersion;
@@ -21,7 +20,6 @@ import dev.tidemark.tree.LeafUpdate;
 import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeStore;
 import dev.tidemark.tree.TreeUpdate;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,12 +91,9 @@ public final class MapEvaluator implements CommitEvaluator {
     this.store = store;
   }
 
-  /** Returns the overflow into {@code directory} for a process with {@code heapBytes}. */
-  public static EnvelopeBuffer.Overflow createOverflow(Disk disk, Path directory, long heapBytes) {
-    return new EnvelopeBuffer.Overflow(
-        disk,
-        directory,
-        Math.max(MIN_BUFFERED_HEAP_BYTES, HeapShare.RUN_CACHE.getBytes(heapBytes)));
+  /** Returns how much of a commit's result a process with {@code heapBytes} keeps on its heap. */
+  public static long computeBufferedBytes(long heapBytes) {
+    return Math.max(MIN_BUFFERED_HEAP_BYTES, HeapShare.RUN_CACHE.getBytes(heapBytes));
   }
 
   @Override
