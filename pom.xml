@@ -389,6 +389,7 @@
       <id>analysis</id>
       <modules>
         <module>examples/newsroom/analysis-pom.xml</module>
+        <module>known-bugs</module>
       </modules>
       <build>
         <directory>${project.basedir}/target/analysis</directory>
