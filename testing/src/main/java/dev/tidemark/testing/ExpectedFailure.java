@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's number in docs/known-issues.md and journal/bugs. */
+  /** The bug's number in the README's known issues. */
   int bug();
 
   /**
