@@ -31,7 +31,6 @@ final class DeclarationChecker {
   private static final Logger LOG = LoggerFactory.getLogger(DeclarationChecker.class);
 
   private static final int BATCH_MEMBERS = 256;
-  private static final int BATCH_BYTES = 4 << 20;
 
   private record ScanKey(long generation, long indexOid, IndexDefinition declared) {}
 
@@ -125,20 +124,8 @@ final class DeclarationChecker {
 
     private void checkBatch(long[] oids) {
       try (ObjectSnapshot reader = beginReader()) {
-        for (int position = 0; position < oids.length; ) {
-          try {
-            List<ObjectVersion> members =
-                IndexBatches.loadIntactPrefix(
-                    reader, BATCH_BYTES, Arrays.copyOfRange(oids, position, oids.length));
-            members.forEach(this::checkMember);
-            position += members.size();
-          } catch (RefusedException refusal) {
-            if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
-              throw refusal;
-            }
-            position++; // No code reads a damaged member, and its repair needs the open collection.
-          }
-        }
+        // No code reads a damaged member, and its repair needs the open collection.
+        IndexBatches.visitIntactObjects(reader, oids, this::checkMember);
       }
     }
 

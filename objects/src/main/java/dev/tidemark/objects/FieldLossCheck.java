@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import dev.tidemark.objects.value.NewInstances;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.codec.Encoded;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Once the transaction has seen a record with unknown fields, it writes no new instance of
- *       that type, except as a {@linkplain PlainRecord#isReplacement replacement}.
+ *       that type, except as a {@linkplain PlainRecord#isReplacement replacement}. The commit applies this to the writes before that.
  *   <li>If it drops unknown fields, by removing or moving their record, every written instance of
  *       that type is one that it read, is still stored as it was read, has those fields, or is a
  *       result of {@code clearFields}. Each write is checked alone, and their sum at the commit.
@@ -48,6 +49,7 @@ final class FieldLossCheck {
   private final Predicate<ValueSource> unchangedSourceTest;
   private final Consumer<Runnable> commitHookRegistrar;
   private final ReadRecords readRecords = new ReadRecords();
+  private final NewInstances newInstances = new NewInstances();
 
   /** By type, the fields of the first record that was read, replaced, removed or written. */
   private final Map<Class<?>, RetainedFields> seenFields = new HashMap<>();
@@ -115,6 +117,7 @@ final class FieldLossCheck {
     if (!seenFields.isEmpty()) {
       checkWrite(changes);
     }
+    newInstances.addWrite(changes, encoded.data().length, this::wasRead);
     pendingRecords.addAll(changes.plainRecords);
     pendingBytes += WRITE_OVERHEAD_BYTES + encoded.data().length;
     if (pendingBytes > MAX_PENDING_BYTES) {
@@ -144,7 +147,9 @@ final class FieldLossCheck {
 
   private void recordSeen(List<RetainedFields> seen) {
     for (RetainedFields fields : seen) {
-      seenFields.putIfAbsent(fields.type, fields);
+      if (seenFields.putIfAbsent(fields.type, fields) == null && !newInstances.isEmpty()) {
+        scheduleCommitCheck();
+      }
     }
   }
 
@@ -164,7 +169,13 @@ final class FieldLossCheck {
     checkEarlierFields(earlier, dropped);
     earlierFields.addAll(earlier);
     changes.addDroppedFields(droppedFields);
-    if (!droppedFields.isEmpty() && !isScheduled) {
+    if (!droppedFields.isEmpty()) {
+      scheduleCommitCheck();
+    }
+  }
+
+  private void scheduleCommitCheck() {
+    if (!isScheduled) {
       isScheduled = true;
       commitHookRegistrar.accept(this::checkAllWrites);
     }
@@ -173,13 +184,18 @@ final class FieldLossCheck {
   private void checkAllWrites() {
     isScheduled = false; // A later hook may write.
     classifyPendingRecords();
-    for (Class<?> type : unreadTypes) {
-      RetainedFields fields = findFields(droppedFields, type);
+    checkTypes(unreadTypes, droppedFields);
+    checkTypes(newInstances.collectTypes(this::wasRead), seenFields);
+    checkEarlierFields(earlierFields, droppedFields);
+  }
+
+  private static void checkTypes(Set<Class<?>> types, Map<Class<?>, RetainedFields> fieldsByType) {
+    for (Class<?> type : types) {
+      RetainedFields fields = findFields(fieldsByType, type);
       if (fields != null) {
         throw fields.createAmbiguityException();
       }
     }
-    checkEarlierFields(earlierFields, droppedFields);
   }
 
   /** An instance whose source has changed may be an outdated version of a dropped record. */
@@ -195,11 +211,14 @@ final class FieldLossCheck {
     }
   }
 
-  /** Without unknown fields it skips the lookups, which can only cause a refusal. */
+  /** Without unknown fields it skips the lookup, which can only cause a refusal. */
+  private boolean wasRead(Object instance) {
+    return !seenFields.isEmpty() && readRecords.containsInstance(instance);
+  }
+
   private void classifyPendingRecords() {
     for (PlainRecord written : pendingRecords) {
-      if (!unreadTypes.contains(written.type())
-          && (seenFields.isEmpty() || !readRecords.containsInstance(written.original()))) {
+      if (!unreadTypes.contains(written.type()) && !wasRead(written.original())) {
         unreadTypes.add(written.type());
       }
     }

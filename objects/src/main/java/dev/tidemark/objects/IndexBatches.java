@@ -1,5 +1,6 @@
 package dev.tidemark.objects;
 
+import java.util.function.Consumer;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
@@ -231,6 +232,23 @@ final class IndexBatches {
         throw refusal;
       }
       return loadIntactPrefix(snapshot, maxBytes, Arrays.copyOf(oids, oids.length / 2));
+    }
+  }
+
+  /** Passes each of {@code oids} that is not damaged to {@code visitor}. */
+  static void visitIntactObjects(ObjectSnapshot snapshot, long[] oids, Consumer<ObjectVersion> visitor) {
+    for (int position = 0; position < oids.length; ) {
+      long[] nextOids = Arrays.copyOfRange(oids, position, Math.min(oids.length, position + MAX_BATCH_MEMBERS));
+      try {
+        List<ObjectVersion> objects = loadIntactPrefix(snapshot, MAX_BATCH_BYTES, nextOids);
+        objects.forEach(visitor);
+        position += objects.size();
+      } catch (RefusedException refusal) {
+        if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
+          throw refusal;
+        }
+        position++;
+      }
     }
   }
 

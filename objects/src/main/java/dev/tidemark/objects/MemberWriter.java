@@ -64,26 +64,8 @@ final class MemberWriter implements ObjectWriter {
 
   /** Returns the writer of the damaged object {@code oid}, or null if no collection lists it. */
   static @Nullable ObjectWriter findForDamagedObject(ObjectSnapshot snapshot, long oid) {
-    // The list in object 0 is lost if that was replaced at the byte level.
-    Set<Ref<?>> collections = new LinkedHashSet<>(snapshot.getCollections());
-    snapshot
-        .database
-        .collectionByOid
-        .values()
-        .forEach(opened -> collections.add(opened.definitions));
-    if (collections.contains(new Ref<>(oid))) {
-      return null;
-    }
-    for (Ref<?> definitions : collections) {
-      CollectionVersion collection = CollectionVersion.findVersion(snapshot, definitions.oid());
-      if (collection != null
-          && (new MemberMap(collection.stored).containsMember(snapshot, oid)
-              || collection.stored.previousMembers().stream()
-                  .anyMatch(root -> new MemberMap(root).containsMember(snapshot, oid)))) {
-        return new MemberWriter(collection, oid, null, true);
-      }
-    }
-    return null;
+    CollectionVersion collection = CollectionSearch.findCollection(snapshot, oid);
+    return collection == null ? null : new MemberWriter(collection, oid, null, true);
   }
 
   /** Returns the collection that {@code object} is a member of, or null. */

@@ -162,6 +162,15 @@ class DamagedMemberTest {
   }
 
   @Test
+  void deleteLeavesNoEntryInAnUnopenedCollectionThatObjectZeroOmits() {
+    database.execute(
+        tx ->
+            tx.storeAt(0, new ObjectSnapshot.Roots(Map.of(), Set.of()), null, ObjectWriter.PLAIN));
+    ObjectDatabase.open(client).run(tx -> tx.delete(member).delete(nonMember));
+    assertThat(database.read(posts::checkIndexes)).isEqualTo(new IndexReport(1, 3, List.of()));
+  }
+
+  @Test
   void commitThatAllowsDanglingReferencesCannotDeleteTheMember() {
     long definitionsOid = posts.definitions.oid();
     assertThatThrownBy(

@@ -76,6 +76,44 @@ class NewInstanceTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "60"})
+  void copyBeforeTheReadOfItsOriginalIsRefusedAtTheCommit(int largeWriteCount) {
+    Ref<Draft> original = new Ref<>(newCode.run(tx -> tx.create(TIDE)).oid());
+    Ref<Section> section = oldCode.run(tx -> tx.create(new Section("news", List.of())));
+    Draft copy = new Draft("Tide, revised");
+    for (Action<ObjectTransaction> write :
+        List.<Action<ObjectTransaction>>of(
+            tx -> tx.create(copy), tx -> tx.set(section, new Section("news", List.of(copy))))) {
+      assertThatThrownBy(() -> writeBeforeRead(write, largeWriteCount, original))
+          .isInstanceOf(SchemaException.class)
+          .hasMessageContainingAll("license", "copyFields", "clearFields");
+    }
+    writeBeforeRead(tx -> tx.create(clearFields(copy)), largeWriteCount, original);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "60"})
+  void equalRecordBeforeAReadOfUnknownFieldsIsAccepted(int largeWriteCount) {
+    Ref<Draft> other = new Ref<>(newCode.run(tx -> tx.create(TIDE)).oid());
+    Ref<Section> section = oldCode.run(tx -> tx.create(new Section("news", List.of(new Draft("Fog")))));
+    Section renamed = new Section("archive", List.of(new Draft("Fog")));
+    writeBeforeRead(tx -> tx.set(section, renamed), largeWriteCount, other);
+    assertThat(oldCode.<Section>read(tx -> tx.get(section))).isEqualTo(renamed);
+  }
+
+  /** Between the two, it writes sections of 100 kB. */
+  private void writeBeforeRead(Action<ObjectTransaction> write, int largeWriteCount, Ref<Draft> read) {
+    oldCode.execute(
+        tx -> {
+          write.accept(tx);
+          for (int count = 0; count < largeWriteCount; count++) {
+            tx.create(new Section("x".repeat(100_000), List.of()));
+          }
+          assertThat(tx.get(read)).isEqualTo(new Draft("Tide"));
+        });
+  }
+
   @Test
   void copyInANewObjectIsRefusedAndTheTransactionStaysUsable() {
     Ref<Draft> source = createWithNewCode(TIDE);
@@ -105,7 +143,7 @@ class NewInstanceTest {
         oldCode.run(tx -> tx.create(new Section("news", List.of(new Draft("Fog")))));
     oldCode.execute(
         tx -> {
-          tx.create(new Draft("Inserted before the read"));
+          tx.create(clearFields(new Draft("Inserted before the read")));
           tx.update(draft, old -> new Draft("High " + old.title()));
           tx.set(section, new Section("equal", List.of(new Draft("Fog"))));
           tx.create(new Section("read", tx.get(section).drafts()));

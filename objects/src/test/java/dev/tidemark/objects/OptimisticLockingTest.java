@@ -57,6 +57,16 @@ class OptimisticLockingTest {
   }
 
   @Test
+  void commitWithoutWritesChecksTheVersion() {
+    database.execute(tx -> tx.checkCurrent(note, version));
+    try (ObjectTransaction transaction = database.begin()) {
+      transaction.checkCurrent(note, version);
+      other.run(tx -> tx.set(note, new Note("second")));
+      assertThatThrownBy(transaction::commit).isInstanceOf(ConflictException.class);
+    }
+  }
+
+  @Test
   void aVersionAboveTheSnapshotIsNotStale() {
     try (ObjectTransaction behind = database.begin()) {
       long tid = other.run(tx -> tx.set(note, new Note("second")).commit());
