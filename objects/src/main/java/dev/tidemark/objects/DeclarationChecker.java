@@ -1,7 +1,6 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.expression.DeclarationMatch;
 import dev.tidemark.objects.expression.IndexDefinition;
 import dev.tidemark.objects.expression.KeyEvaluator;
@@ -9,10 +8,7 @@ import dev.tidemark.objects.expression.StoredFields;
 import dev.tidemark.objects.index.MemberEntries;
 import dev.tidemark.objects.index.StoredCollection;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
-import dev.tidemark.protocol.ErrorCode;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

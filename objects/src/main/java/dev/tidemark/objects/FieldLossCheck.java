@@ -1,10 +1,10 @@
 package dev.tidemark.objects;
 
-import dev.tidemark.objects.value.NewInstances;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.value.Decoded;
+import dev.tidemark.objects.value.NewInstances;
 import dev.tidemark.objects.value.ReadRecords;
 import dev.tidemark.objects.value.RecordChanges;
 import dev.tidemark.objects.value.RecordChanges.PlainRecord;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Once the transaction has seen a record with unknown fields, it writes no new instance of
- *       that type, except as a {@linkplain PlainRecord#isReplacement replacement}. The commit applies this to the writes before that.
+ *       that type, except as a {@linkplain PlainRecord#isReplacement replacement}. The commit
+ *       applies this to the writes before that.
  *   <li>If it drops unknown fields, by removing or moving their record, every written instance of
  *       that type is one that it read, is still stored as it was read, has those fields, or is a
  *       result of {@code clearFields}. Each write is checked alone, and their sum at the commit.

@@ -1,6 +1,5 @@
 package dev.tidemark.objects;
 
-import java.util.function.Consumer;
 import dev.tidemark.client.FetchHint;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.ObjectVersion;
@@ -26,6 +25,7 @@ import dev.tidemark.tree.TreeEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -236,9 +236,11 @@ final class IndexBatches {
   }
 
   /** Passes each of {@code oids} that is not damaged to {@code visitor}. */
-  static void visitIntactObjects(ObjectSnapshot snapshot, long[] oids, Consumer<ObjectVersion> visitor) {
+  static void visitIntactObjects(
+      ObjectSnapshot snapshot, long[] oids, Consumer<ObjectVersion> visitor) {
     for (int position = 0; position < oids.length; ) {
-      long[] nextOids = Arrays.copyOfRange(oids, position, Math.min(oids.length, position + MAX_BATCH_MEMBERS));
+      long[] nextOids =
+          Arrays.copyOfRange(oids, position, Math.min(oids.length, position + MAX_BATCH_MEMBERS));
       try {
         List<ObjectVersion> objects = loadIntactPrefix(snapshot, MAX_BATCH_BYTES, nextOids);
         objects.forEach(visitor);

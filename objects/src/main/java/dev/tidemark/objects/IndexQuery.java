@@ -142,8 +142,12 @@ public final class IndexQuery<T, K, V> {
    */
   public IndexQuery<T, K, V> withAllKeys(Iterable<? extends K> keys) {
     checkMultiValued("withAllKeys");
+    Iterable<?> queryKeys =
+        keys instanceof Words words && stored.getDefinition().hasSearchKeys()
+            ? words.getQueryKeys()
+            : keys;
     List<KeyCondition> conditions =
-        encodeKeys(keys).stream().map(selection.condition()::narrowToKey).toList();
+        encodeKeys(queryKeys).stream().map(selection.condition()::narrowToKey).toList();
     if (conditions.isEmpty()) {
       throw new IllegalArgumentException("withAllKeys needs at least one key, but keys is empty");
     }
@@ -764,10 +768,10 @@ public final class IndexQuery<T, K, V> {
   }
 
   /** Returns the distinct keys in the given order. */
-  private List<byte[]> encodeKeys(Iterable<? extends K> keys) {
+  private List<byte[]> encodeKeys(Iterable<?> keys) {
     Set<byte[]> distinctKeys = new TreeSet<>(Arrays::compareUnsigned);
     List<byte[]> encodedKeys = new ArrayList<>();
-    for (K key : keys) {
+    for (Object key : keys) {
       byte[] encoded = encodeKey(key);
       if (distinctKeys.add(encoded)) {
         encodedKeys.add(encoded);
@@ -787,7 +791,7 @@ public final class IndexQuery<T, K, V> {
     return cutBound(codec.encode(value).data());
   }
 
-  private byte[] encodeKey(K key) {
+  private byte[] encodeKey(Object key) {
     return cutBound(index.keyCodec.encode(key).data());
   }
 

@@ -198,7 +198,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
 
   /**
    * Checks that the object still has {@code version}, which {@link #getVersion} returned in any
-   * process, and makes the commit conflict if it changes after the snapshot, also a commit without writes.
+   * process, and makes the commit conflict if it changes after the snapshot, also a commit without
+   * writes.
    *
    * @throws StaleVersionException if it has another version or is deleted. {@code run} never
    *     retries that, and the transaction stays usable

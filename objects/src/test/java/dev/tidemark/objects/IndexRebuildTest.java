@@ -7,19 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.IndexFixture.Post;
-import dev.tidemark.objects.expression.IndexDefinition;
-import dev.tidemark.objects.expression.IndexDefinition.Projection;
-import dev.tidemark.objects.expression.KeyExpression;
-import dev.tidemark.objects.expression.KeyOperator;
 import dev.tidemark.objects.index.StoredCollection;
-import dev.tidemark.objects.index.StoredCollection.State;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
-import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -206,33 +199,7 @@ class IndexRebuildTest {
   }
 
   private void storeOtherTokenizer(IndexedCollection<Post> posts, Index<Post, ?, ?> declared) {
-    Projection key = declared.definition.key();
-    KeyExpression otherWords =
-        new KeyExpression(KeyOperator.WORDS, key.expression().operands(), List.of("1"));
-    IndexDefinition definition =
-        new IndexDefinition(
-            IndexDefinition.Kind.MULTI_VALUED,
-            new Projection(key.layout(), otherWords),
-            Optional.empty(),
-            Optional.empty());
-    database.execute(
-        tx -> {
-          StoredCollection stored = tx.get(posts.definitions);
-          StoredIndex index = stored.findIndex(declared.getName());
-          StoredIndex outdated =
-              new StoredIndex(
-                  index.name(),
-                  index.root(),
-                  index.cached(),
-                  State.COMPLETE,
-                  index.descriptor(),
-                  Optional.of(definition));
-          tx.storeAt(
-              posts.definitions.oid(),
-              stored.removeIndex(index).addIndex(outdated),
-              null,
-              ObjectWriter.createProtected(ObjectKind.PROTECTED));
-        });
+    var _ = StoredTokenizers.storeVersion(database, posts, declared, "1");
   }
 
   private IndexedCollection<Post> openPosts(String name) {

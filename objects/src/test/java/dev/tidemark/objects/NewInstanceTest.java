@@ -96,14 +96,16 @@ class NewInstanceTest {
   @CsvSource({"0", "60"})
   void equalRecordBeforeAReadOfUnknownFieldsIsAccepted(int largeWriteCount) {
     Ref<Draft> other = new Ref<>(newCode.run(tx -> tx.create(TIDE)).oid());
-    Ref<Section> section = oldCode.run(tx -> tx.create(new Section("news", List.of(new Draft("Fog")))));
+    Ref<Section> section =
+        oldCode.run(tx -> tx.create(new Section("news", List.of(new Draft("Fog")))));
     Section renamed = new Section("archive", List.of(new Draft("Fog")));
     writeBeforeRead(tx -> tx.set(section, renamed), largeWriteCount, other);
     assertThat(oldCode.<Section>read(tx -> tx.get(section))).isEqualTo(renamed);
   }
 
   /** Between the two, it writes sections of 100 kB. */
-  private void writeBeforeRead(Action<ObjectTransaction> write, int largeWriteCount, Ref<Draft> read) {
+  private void writeBeforeRead(
+      Action<ObjectTransaction> write, int largeWriteCount, Ref<Draft> read) {
     oldCode.execute(
         tx -> {
           write.accept(tx);

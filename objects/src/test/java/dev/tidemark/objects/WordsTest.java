@@ -9,6 +9,7 @@ import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
 import dev.tidemark.objects.codec.KeyWriter;
 import dev.tidemark.objects.text.TokenizedText;
+import dev.tidemark.objects.text.TokenizerVersion;
 import dev.tidemark.objects.text.UnicodeWords;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,21 +140,24 @@ class WordsTest {
   /**
    * After a change of the checksum with the same ICU4J, increment the first part of the version.
    */
-  @Test
-  void versionIdentifiesTheKeysOfAllCharacters() {
+  @ParameterizedTest
+  @CsvSource({"false, 3-icu79.1 1048865621", "true, 4-icu79.1-7c3cca54 729422881"})
+  void versionIdentifiesTheKeysOfAllCharacters(boolean hasSearchKeys, String expected) {
     StringBuilder text = new StringBuilder();
     for (String character : ASSIGNED_CHARACTERS) {
       text.append(character).append(text.length() % 7 == 0 ? " " : "");
     }
     KeyWriter keys = new KeyWriter();
-    new TokenizedText(text.toString()).writeKeys(keys, () -> {});
+    new TokenizedText(text.toString(), hasSearchKeys).writeKeys(keys, () -> {});
     CRC32C checksum = new CRC32C();
     checksum.update(keys.getArray(), 0, keys.getSize());
-    assertThat(Words.VERSION + " " + checksum.getValue()).isEqualTo("3-icu79.1 1048865621");
+    String version = hasSearchKeys ? Words.VERSION : TokenizerVersion.WORDS_ONLY;
+    assertThat(version + " " + checksum.getValue()).isEqualTo(expected);
   }
 
-  @Test
-  void encodedKeysEqualThoseOfTheIterator() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void encodedKeysEqualThoseOfTheIterator(boolean hasSearchKeys) {
     List<String> parts =
         List.of(
             "a",
@@ -181,7 +185,8 @@ class WordsTest {
               random
                   .ints(random.nextInt(12), 0, parts.size())
                   .mapToObj(parts::get)
-                  .collect(Collectors.joining()));
+                  .collect(Collectors.joining()),
+              hasSearchKeys);
       KeyWriter expected = new KeyWriter();
       List<Integer> expectedEnds = new ArrayList<>();
       for (String key : words) {

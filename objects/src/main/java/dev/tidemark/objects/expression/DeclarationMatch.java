@@ -28,12 +28,11 @@ public final class DeclarationMatch {
   private final boolean isMatch;
 
   public DeclarationMatch(IndexDefinition stored, IndexDefinition declared) {
-    IndexDefinition current = stored.withCurrentTokenizer();
     isMatch =
         stored.kind() == declared.kind()
-            && matchProjection(current.key(), declared.key(), stored.kind() == Kind.MULTI_VALUED)
-            && matchOptional(current.order(), declared.order())
-            && matchOptional(current.included(), declared.included());
+            && matchProjection(stored.key(), declared.key(), stored.kind() == Kind.MULTI_VALUED)
+            && matchOptional(stored.order(), declared.order())
+            && matchOptional(stored.included(), declared.included());
   }
 
   /** Returns whether both give equal entries for each record without any of the unshared names. */
@@ -71,7 +70,7 @@ public final class DeclarationMatch {
           && matchExpression(stored.operands().getFirst(), declared.operands().getFirst(), false)
           && matchDefault(stored.operands(), declared.operands(), isIterated);
     }
-    return stored.arguments().equals(declared.arguments())
+    return (stored.usesTokenizer() || stored.arguments().equals(declared.arguments()))
         && stored.operands().size() == declared.operands().size()
         && IntStream.range(0, stored.operands().size())
             .allMatch(

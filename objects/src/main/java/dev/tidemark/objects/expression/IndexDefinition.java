@@ -1,6 +1,7 @@
 package dev.tidemark.objects.expression;
 
 import dev.tidemark.objects.StoredType;
+import dev.tidemark.objects.text.TokenizerVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,16 @@ public record IndexDefinition(
     return key.expression().streamNodes().anyMatch(KeyExpression::usesTokenizer);
   }
 
+  /** Returns whether the keys of a text include its {@code SearchKeys}. */
+  public boolean hasSearchKeys() {
+    return key.expression()
+        .streamNodes()
+        .anyMatch(
+            node ->
+                node.operator() == KeyOperator.WORDS
+                    && TokenizerVersion.hasSearchKeys(node.arguments().getFirst()));
+  }
+
   public IndexDefinition withCurrentTokenizer() {
     return new IndexDefinition(
         kind,
@@ -72,9 +83,7 @@ public record IndexDefinition(
         included.map(Projection::withCurrentTokenizer));
   }
 
-  /**
-   * Returns whether it splits words with another {@code TokenizedText.VERSION} than this process.
-   */
+  /** Returns whether it splits words with a {@link TokenizerVersion} that this process lacks. */
   public boolean hasOtherTokenizer() {
     return !equals(withCurrentTokenizer());
   }

@@ -3,6 +3,7 @@ package dev.tidemark.objects.expression;
 import dev.tidemark.objects.text.CaseMapping;
 import dev.tidemark.objects.text.SplitPatterns;
 import dev.tidemark.objects.text.TokenizedText;
+import dev.tidemark.objects.text.TokenizerVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -150,7 +151,7 @@ public final class KeyEvaluator {
       case SPLIT -> SplitPatterns.splitText((String) first, argument);
       case LOWER_CASE -> CaseMapping.toLowerCase((String) first, Integer.parseInt(argument));
       case UPPER_CASE -> CaseMapping.toUpperCase((String) first, Integer.parseInt(argument));
-      case WORDS -> new TokenizedText((String) first);
+      case WORDS -> new TokenizedText((String) first, TokenizerVersion.hasSearchKeys(argument));
       case WORD -> TokenizedText.createKey((String) first);
       default -> throw new IllegalArgumentException(expression.operator() + " accepts null");
     };

@@ -1,7 +1,7 @@
 package dev.tidemark.objects.expression;
 
 import dev.tidemark.objects.StoredType;
-import dev.tidemark.objects.text.TokenizedText;
+import dev.tidemark.objects.text.TokenizerVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -112,7 +112,9 @@ public record KeyExpression(
     return new KeyExpression(
         operator,
         operands.stream().map(KeyExpression::withCurrentTokenizer).toList(),
-        usesTokenizer() ? List.of(TokenizedText.VERSION) : arguments);
+        usesTokenizer()
+            ? List.of(TokenizerVersion.findLocalVersion(arguments.getFirst()))
+            : arguments);
   }
 
   boolean usesTokenizer() {

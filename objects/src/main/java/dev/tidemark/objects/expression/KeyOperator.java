@@ -54,8 +54,8 @@ public enum KeyOperator {
   /** The argument is the version of {@code CaseMapping}. */
   LOWER_CASE,
   UPPER_CASE,
-  /** {@code Words.splitText}. The argument is {@code Words.VERSION}. */
+  /** {@code Words.splitText}. The argument is a {@code TokenizerVersion}. */
   WORDS,
-  /** {@code Words.createKey}, with the same argument. */
+  /** {@code Words.createKey}, with such an argument. */
   WORD
 }

@@ -23,30 +23,31 @@ public record TextDifference(Set<String> removedKeys, Set<String> addedKeys) {
   private static final int BLOCK_CHARS = 64;
 
   /** Returns null if so much has changed that splitting both texts is faster. */
-  static @Nullable TextDifference compute(String previous, String current) {
+  static @Nullable TextDifference compute(String previous, String current, boolean hasSearchKeys) {
     Alignment alignment = new Alignment(previous, current);
     alignment.alignTexts();
     if (alignment.removed.length() + alignment.added.length()
         > previous.length() / 2 + BLOCK_CHARS) {
       return null;
     }
-    Set<String> removedKeys = collectKeys(alignment.removed);
-    Set<String> addedKeys = collectKeys(alignment.added);
+    Set<String> removedKeys = collectKeys(alignment.removed, hasSearchKeys);
+    Set<String> addedKeys = collectKeys(alignment.added, hasSearchKeys);
     Set<String> changedKeys = new HashSet<>(removedKeys);
     for (String key : addedKeys) {
       if (!changedKeys.add(key)) {
         changedKeys.remove(key);
       }
     }
-    new TokenizedText(previous).removeOccurringKeys(changedKeys, alignment.commonBounds);
+    new TokenizedText(previous, hasSearchKeys)
+        .removeOccurringKeys(changedKeys, alignment.commonBounds);
     removedKeys.retainAll(changedKeys);
     addedKeys.retainAll(changedKeys);
     return new TextDifference(removedKeys, addedKeys);
   }
 
-  private static Set<String> collectKeys(StringBuilder text) {
+  private static Set<String> collectKeys(StringBuilder text, boolean hasSearchKeys) {
     Set<String> keys = new HashSet<>();
-    new TokenizedText(text.toString()).forEach(keys::add);
+    new TokenizedText(text.toString(), hasSearchKeys).forEach(keys::add);
     return keys;
   }
 

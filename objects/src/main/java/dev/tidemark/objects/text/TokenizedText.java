@@ -1,6 +1,5 @@
 package dev.tidemark.objects.text;
 
-import com.ibm.icu.util.VersionInfo;
 import dev.tidemark.objects.codec.KeyWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.charset.StandardCharsets;
@@ -17,13 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@code Words}, with the fast paths of index maintenance. Immutable. */
 public final class TokenizedText implements Iterable<String> {
-  /**
-   * The first part counts the changes of this class and {@link UnicodeWords}. The second is the
-   * version of the ICU4J on the class path, which an application's build may have replaced.
-   */
-  public static final String VERSION =
-      "3-icu" + VersionInfo.ICU_VERSION.getMajor() + "." + VersionInfo.ICU_VERSION.getMinor();
-
   public static final int MAX_PREFIX_CHARS = 64;
 
   private static final int HASH_BYTES = 16;
@@ -44,8 +36,16 @@ public final class TokenizedText implements Iterable<String> {
 
   private final String text;
 
+  /** Whether its keys include the {@link SearchKeys}, after those of the words. */
+  private final boolean hasSearchKeys;
+
   public TokenizedText(String text) {
+    this(text, false);
+  }
+
+  public TokenizedText(String text, boolean hasSearchKeys) {
     this.text = text;
+    this.hasSearchKeys = hasSearchKeys;
   }
 
   /** Returns the folded form of {@code word}, or its prefix and its hash if that is long. */
@@ -64,6 +64,7 @@ public final class TokenizedText implements Iterable<String> {
     for (int offset = 0; offset < text.length(); ) {
       offset = splitRun(offset, keys::add);
     }
+    visitSearchKeys(0, text.length(), keys::add);
     return keys.iterator();
   }
 
@@ -73,7 +74,7 @@ public final class TokenizedText implements Iterable<String> {
 
   /** See {@link TextDifference#compute}. */
   public @Nullable TextDifference computeDifference(TokenizedText current) {
-    return TextDifference.compute(text, current.text);
+    return TextDifference.compute(text, current.text, hasSearchKeys);
   }
 
   /**
@@ -108,13 +109,8 @@ public final class TokenizedText implements Iterable<String> {
 
   private void removeKeysOfNonAsciiWords(Set<String> keys, String folded, int start, int end) {
     for (int offset = start; (offset = folded.indexOf(NON_ASCII, offset, end)) >= 0; ) {
-      int wordStart = offset;
-      while (wordStart > start && !isAsciiSeparator(text.charAt(wordStart - 1))) {
-        wordStart--;
-      }
-      while (offset < end && !isAsciiSeparator(text.charAt(offset))) {
-        offset++;
-      }
+      int wordStart = findPartStart(offset, start);
+      offset = findPartEnd(offset, end);
       removeKeysOfPart(keys, wordStart, offset);
     }
   }
@@ -141,6 +137,34 @@ public final class TokenizedText implements Iterable<String> {
     for (int offset = start; offset < end; ) {
       offset = splitRun(offset, keys::remove);
     }
+    visitSearchKeys(start, end, keys::remove);
+  }
+
+  /** Visits the search keys of {@code [start, end)}, which divides no word. ASCII has none. */
+  private void visitSearchKeys(int start, int end, Consumer<String> keyConsumer) {
+    for (int offset = start; hasSearchKeys && offset < end; offset++) {
+      if (text.charAt(offset) >= ASCII_END) {
+        int partStart = findPartStart(offset, start);
+        offset = findPartEnd(offset, end);
+        SearchKeys.visitKeys(text.substring(partStart, offset), keyConsumer);
+      }
+    }
+  }
+
+  /** Returns the offset after the last ASCII separator before {@code offset}, or {@code start}. */
+  private int findPartStart(int offset, int start) {
+    while (offset > start && !isAsciiSeparator(text.charAt(offset - 1))) {
+      offset--;
+    }
+    return offset;
+  }
+
+  /** Returns the offset of the first ASCII separator from {@code offset} on, or {@code end}. */
+  private int findPartEnd(int offset, int end) {
+    while (offset < end && !isAsciiSeparator(text.charAt(offset))) {
+      offset++;
+    }
+    return offset;
   }
 
   public int estimateCount() {
@@ -180,6 +204,7 @@ public final class TokenizedText implements Iterable<String> {
       }
       start = end < length ? end + Character.charCount(text.codePointAt(end)) : end;
     }
+    visitSearchKeys(0, length, keyWriter);
   }
 
   /**

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * The rules of {@link TokenizedText} outside ASCII. All character data comes from ICU4J and none
- * from the JDK, so that {@link TokenizedText#VERSION} determines the result. Thread-safe.
+ * from the JDK, so that {@link TokenizerVersion} determines the result. Thread-safe.
  */
 public final class UnicodeWords {
   /**

@@ -13,6 +13,7 @@ import dev.tidemark.objects.expression.KeyExpression;
 import dev.tidemark.objects.expression.KeyOperator;
 import dev.tidemark.objects.text.CaseMapping;
 import dev.tidemark.objects.text.SplitPatterns;
+import dev.tidemark.objects.text.TokenizerVersion;
 import dev.tidemark.objects.translator.KeyTranslator.MethodName;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Type;
@@ -90,7 +91,8 @@ final class LibraryCalls {
       case "Words.splitText/1" ->
           TypedExpression.createList(
               createNode(KeyOperator.WORDS, Words.VERSION, getOperand(0)), String.class);
-      case "Words.createKey/1" -> createNode(KeyOperator.WORD, Words.VERSION, getOperand(0));
+      case "Words.createKey/1" ->
+          createNode(KeyOperator.WORD, TokenizerVersion.WORDS_ONLY, getOperand(0));
       case "Integer.valueOf/1", "Long.valueOf/1", "Double.valueOf/1", "Boolean.valueOf/1" ->
           hasPrimitiveParameter() ? arguments.getFirst() : null;
       case "Integer.intValue/1",

@@ -26,7 +26,8 @@ public final class NewInstances {
   public void addWrite(RecordChanges write, int sizeBytes, Predicate<Object> wasRead) {
     pendingWrites.add(write);
     pendingBytes +=
-        WRITE_OVERHEAD_BYTES + Math.max(sizeBytes, write.previous == null ? 0 : write.previous.sizeBytes());
+        WRITE_OVERHEAD_BYTES
+            + Math.max(sizeBytes, write.previous == null ? 0 : write.previous.sizeBytes());
     if (pendingBytes > MAX_PENDING_BYTES) {
       var _ = collectTypes(wasRead);
     }
@@ -46,7 +47,9 @@ public final class NewInstances {
   private void addTypes(RecordChanges write, Predicate<Object> wasRead) {
     Set<Object> replacedRecords = null;
     for (PlainRecord written : write.plainRecords) {
-      if (written.isReplacement() || types.contains(written.type()) || wasRead.test(written.original())) {
+      if (written.isReplacement()
+          || types.contains(written.type())
+          || wasRead.test(written.original())) {
         continue;
       }
       // Before a transaction meets unknown fields, a write does not match equal records.

@@ -2,12 +2,13 @@ package dev.tidemark.objects.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.objects.Words;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextDifferenceTest {
   private static final List<String> PIECES =
@@ -45,8 +46,9 @@ class TextDifferenceTest {
           "7",
           "\u0017");
 
-  @Test
-  void equalsTheDifferenceOfTheSplitTexts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalsTheDifferenceOfTheSplitTexts(boolean hasSearchKeys) {
     Random random = new Random(1);
     int computedCount = 0;
     for (int round = 0; round < 5000; round++) {
@@ -61,7 +63,7 @@ class TextDifferenceTest {
       }
       String current = edited.toString();
 
-      TextDifference difference = TextDifference.compute(previous, current);
+      TextDifference difference = TextDifference.compute(previous, current, hasSearchKeys);
 
       if (difference != null) {
         computedCount++;
@@ -69,16 +71,27 @@ class TextDifferenceTest {
             .as("%s -> %s", previous, current)
             .isEqualTo(
                 new TextDifference(
-                    subtractKeys(previous, current), subtractKeys(current, previous)));
+                    subtractKeys(previous, current, hasSearchKeys),
+                    subtractKeys(current, previous, hasSearchKeys)));
       }
     }
     assertThat(computedCount).isGreaterThan(2500);
   }
 
   @Test
+  void searchKeyThatTheTextStillHasIsNotRemoved() {
+    String common = " the common part of both texts ";
+    assertThat(TextDifference.compute("CO₂" + common + "co2", "CO₂" + common, true))
+        .isEqualTo(new TextDifference(Set.of(), Set.of()));
+    assertThat(TextDifference.compute("co2" + common + "CO₂", "co2" + common, true))
+        .isEqualTo(new TextDifference(Set.of("co"), Set.of()));
+  }
+
+  @Test
   void declinesAReplacedText() {
     Random random = new Random(2);
-    assertThat(TextDifference.compute(createText(random, 500), createText(random, 500))).isNull();
+    assertThat(TextDifference.compute(createText(random, 500), createText(random, 500), true))
+        .isNull();
   }
 
   private static String createText(Random random, int pieceCount) {
@@ -92,10 +105,10 @@ class TextDifferenceTest {
     return text.toString();
   }
 
-  private static Set<String> subtractKeys(String text, String other) {
+  private static Set<String> subtractKeys(String text, String other, boolean hasSearchKeys) {
     Set<String> keys = new HashSet<>();
-    Words.splitText(text).forEach(keys::add);
-    Words.splitText(other).forEach(keys::remove);
+    new TokenizedText(text, hasSearchKeys).forEach(keys::add);
+    new TokenizedText(other, hasSearchKeys).forEach(keys::remove);
     return keys;
   }
 }
