@@ -96,7 +96,8 @@ public final class SearchKeys {
       int codePoint = character.codePointAt(0);
       String form = NFKC.normalize(character);
       if (UnicodeWords.continuesRun(codePoint)
-          ? !form.codePoints().allMatch(UnicodeWords::continuesRun) || !UnicodeWords.foldWord(form).equals(UnicodeWords.foldWord(character))
+          ? !form.codePoints().allMatch(UnicodeWords::continuesRun)
+              || !UnicodeWords.foldWord(form).equals(UnicodeWords.foldWord(character))
           : form.codePoints().anyMatch(UnicodeWords::startsRun)) {
         characters.add(codePoint);
       }

@@ -13,8 +13,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TokenizerVersionTest {
   /** The first case lacks no resource. */
   @ParameterizedTest
-  @CsvSource({"none.dict, true", "thaidict.dict, false", "burmesedict.dict, false", "cjdict.dict, false"})
-  void icuWithoutADictionaryHasAnotherVersionOrFails(String absentResource, boolean isEqual) throws Exception {
+  @CsvSource({
+    "none.dict, true",
+    "thaidict.dict, false",
+    "burmesedict.dict, false",
+    "cjdict.dict, false"
+  })
+  void icuWithoutADictionaryHasAnotherVersionOrFails(String absentResource, boolean isEqual)
+      throws Exception {
     URL[] classPath =
         Stream.of(Words.class, BreakIterator.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
