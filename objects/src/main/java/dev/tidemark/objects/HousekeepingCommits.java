@@ -36,8 +36,11 @@ public final class HousekeepingCommits {
 
   public boolean isHousekeeping(CommitSummary commit) {
     CommitDetails details = commit.details();
-    // A ZODB transaction's description is its label. Only such a commit has metadata too.
-    if (details.metadata().length > 0) {
+    // A ZODB transaction's description is its label. It has metadata too, as otherwise only the
+    // collector's commit of a retired set has.
+    if (details.metadata().length > 0
+        && LongStream.of(commit.objectOids())
+            .anyMatch(oid -> oid < GarbageOptions.FIRST_RETIRED_SET_OID)) {
       return false;
     }
     // The primary's own commits have no writer. Without TLS, no commit has one.
