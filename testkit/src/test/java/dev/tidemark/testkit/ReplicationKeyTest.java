@@ -9,9 +9,11 @@ import dev.tidemark.testing.StartsProcesses;
 import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.tls.Pem;
 import dev.tidemark.transport.tls.TlsCredentials;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -20,6 +22,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -103,9 +106,14 @@ class ReplicationKeyTest {
 
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
-  void memberUsesNoCertificateThatItsPeersWouldRefuse(Defect defect) throws Exception {
+  void memberUsesNoCertificateThatItsPeersWouldRefuse(Defect defect, @TempDir Path validDirectory)
+      throws Exception {
     TlsCredentials member = loadMemberCredentials();
-    TlsCredentials client = TlsCredentials.load(certificates);
+    // A valid renewal, whose reload is due after the member's. A client refuses some defects too.
+    copyCertificates(validDirectory);
+    TlsCredentials client = TlsCredentials.load(validDirectory);
+    renewCertificate(Defect.NONE);
+    copyCertificates(validDirectory);
     renewCertificate(defect);
 
     assertThatThrownBy(() -> TidemarkServer.start(cluster.getConfig(0)).close())
@@ -120,6 +128,13 @@ class ReplicationKeyTest {
     renewCertificate(Defect.NONE);
 
     await().atMost(Duration.ofSeconds(60)).until(() -> member.getExpiry().equals(NEW_EXPIRY));
+  }
+
+  private void copyCertificates(Path target) throws IOException {
+    for (String name : List.of("ca.crt", "tls.crt", "tls.key")) {
+      Files.copy(
+          certificates.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   private TlsCredentials loadMemberCredentials() {

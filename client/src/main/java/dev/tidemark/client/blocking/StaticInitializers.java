@@ -82,6 +82,7 @@ public final class StaticInitializers {
       protocol.OidGaps
       protocol.OidPools
       protocol.RequestSize
+      protocol.ReservedLabels
       protocol.ZodbRecords
       protocol.stream.FlowLimits
       protocol.stream.TransferSink
