@@ -45,6 +45,20 @@ before every waiter. The expected failure passed, and none of 4 restarts with 40
 A priority does not displace a holder, so the first case is a new partial commit. Repeating the vote after its timeout might avoid it, and was not
 tried. The second follows from the design: a voter cannot tell a deadlock from a queue. The priority would also change the client and agent protocols.
 
+**Tried and left out: a signal through the database** (`experiments/lock-wait-signal/storage.patch`, at 92443ad0). A transaction that waits in a
+later database rewrites the storage's state object in each earlier one, once a second. A repeated vote releases its later votes only when it sees that
+object change, which tells a holder that waits elsewhere from one that is slow. A worker of 0.4, or a cycle through another kind of resource, gives no
+signal, so it still releases them after 7 s, before its own vote times out.
+
+| Case (one run each) | Now | Prototype |
+|---|---|---|
+| The holder of the first database aborts after 5 s | `FinishFailedError` | Both are saved |
+| After 9 s | Not run; it releases after 1 s | `FinishFailedError` |
+| The four passing tests of `test_lock_order.py` | Pass | Pass |
+
+It moves the limit from 1 s to 7 s, and does not help when the deadlock is real or the first database conflicts. For that, every slow vote across
+databases would commit once a second without any fault, to an object that mounts and packs write too. Votes that outlive their agent were not tried.
+
 **Why it stays.** A transaction whose repeated vote waits gets the same replies whether the holder waits for its later vote or is only slow. In the first run it must release that vote, or deadlock; in the
 second, the release causes this bug. The two databases share no lock table that could tell them apart. Only a vote that cannot be lost avoids the choice, and that means logging votes, a change of consensus.
 Without it, a conflict in the first database while its vote is lost gives the same `FinishFailedError`, as it did in 0.2. The error is never retried, and states that nothing was saved.

@@ -61,6 +61,7 @@ _OID_AND_TID = struct.Struct(">8sq")
 _WRITE = struct.Struct(">8sqB")
 _DELETION, _RECORD, _BLOB_RECORD = range(3)
 _UPLOAD_PART_BYTES = 1 << 20
+_EXPIRED_COMMIT = _COUNT.pack(0) + b"\0TME"
 
 _MAX_COMMIT_BYTES = 256 << 20
 _MAX_COMMIT_OBJECTS = 1_000_000
@@ -203,7 +204,7 @@ class AgentConnection(Transport):
     def find_commit(self, tid: int, snapshot: bytes) -> CommitDetails | None:
         """Return None if no such commit is retained."""
         body = self._call(_FIND_COMMIT + _TID.pack(tid) + snapshot + self._pack_tid_floor())
-        if not body:
+        if body == _EXPIRED_COMMIT:
             return None
         label_end = _COUNT.size + _COUNT.unpack_from(body)[0]
         return CommitDetails(body[_COUNT.size : label_end].decode(), body[label_end:])

@@ -235,8 +235,8 @@ def copy_transactions(
     pool: ConnectionPool,
     transform: RecordTransform,
     previous_serial: bytes,
-) -> None:
-    """Commit each transaction of the storage ``source``, with its blobs."""
+) -> bytes:
+    """Commit each transaction of the storage ``source`` with its blobs; return the last serial."""
     state, unfinished_serial = load_copy_state(RevisionReader(pool))
     _check_position(state, previous_serial)
     if state.copied_serial == z64 and unfinished_serial is None and not has_objects(pool.endpoint):
@@ -273,6 +273,7 @@ def copy_transactions(
             f" current blobs, such as {oid_repr(min(oids_without_file))}. If it was packed during"
             " the copy, continue incrementally; otherwise check its blob directory"
         )
+    return previous_serial
 
 
 def _find_highest_oid(source: IStorageIteration, transform: RecordTransform) -> bytes:

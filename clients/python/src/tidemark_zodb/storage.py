@@ -446,7 +446,9 @@ class TidemarkStorage:
 
     def copyTransactionsFrom(self, other: interfaces.IStorageIteration) -> None:
         self._check_writable()
-        copy_transactions(other, self._pool, self._wrapping.stored, self._copied_serial)
+        self._copied_serial = copy_transactions(
+            other, self._pool, self._wrapping.stored, self._copied_serial
+        )
 
     def _check_is_copied(self, transaction: TransactionMetaData) -> None:
         self._check_writable()

@@ -81,6 +81,9 @@ final class WorkerSession implements AutoCloseable {
   /** A download or pack that takes longer is answered as incomplete, and goes on. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
+  /** Stands for a commit that is not retained. A storage that does not know it ignores it. */
+  private static final byte[] EXPIRED_METADATA = {0, 'T', 'M', 'E'};
+
   private static final Opcode[] OPCODES = Opcode.values();
 
   private final TidemarkClient client;
@@ -404,11 +407,8 @@ final class WorkerSession implements AutoCloseable {
     ReadTransaction pinned = token == null ? null : snapshot.resume(token);
     Optional<CommitDetails> details = client.findCommit(tid);
     checkGeneration(pinned, client.getCacheGeneration());
-    if (details.isEmpty()) {
-      return createReply(Status.OK, 0);
-    }
-    byte[] label = details.get().label().getBytes(StandardCharsets.UTF_8);
-    byte[] metadata = details.get().metadata();
+    byte[] label = details.map(CommitDetails::label).orElse("").getBytes(StandardCharsets.UTF_8);
+    byte[] metadata = details.map(CommitDetails::metadata).orElse(EXPIRED_METADATA);
     ByteBuffer reply = createReply(Status.OK, Integer.BYTES + label.length + metadata.length);
     return reply.putInt(label.length).put(label).put(metadata);
   }
