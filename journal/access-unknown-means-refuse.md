@@ -31,14 +31,14 @@ Administrators are admitted unless they are known to be revoked, because `member
 
 ## Cost
 
-Counted from the code, not timed:
+The two times are the CPU time of 5 million calls in a loop, in four rounds on a busy host. Whole commits were not timed.
 
-- Each applied entry has one more lookup in the object index. A vote with a certificate has one fewer.
-- Each message with a certificate has two lookups in the sets of revocations.
+- Each applied entry has one more lookup in the object index: 15 to 24 ns. A vote with a certificate has one fewer.
+- Each message with a certificate has two lookups in the sets of revocations: 128 to 146 ns with 100 names and 100 keys.
 - A forwarded vote with a certificate has 69 more bytes: the tagged field `WRITER_KEY_ID`. A member of 0.4 neither sends nor checks it.
 - With a certificate, each request of `gc` and each claim of OIDs takes one more barrier.
 
 ## The generic test
 
 `AccessGuardsTest` runs eight guards against seven entry points, with a policy that is restored, restored to before its creation, imported, damaged, absent, and on
-a server that is copying its store.
+a server that is copying its store. All three of its tests fail on release 0.4.

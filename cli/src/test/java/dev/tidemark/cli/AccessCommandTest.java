@@ -31,6 +31,7 @@ import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -342,21 +343,26 @@ class AccessCommandTest {
     String name = "forger" + ++slugCount;
     Ref<Text> first = owner.insertText(owner.articles, "original");
     Ref<Text> second = owner.insertText(owner.articles, "original");
+    int undoneCount = 1;
     Instant since = owner.client.findCommit(owner.client.getLastTid()).orElseThrow().time();
     try (Application service =
         new Application(issueCertificate(name, Role.WRITE), cluster.getServers())) {
       // Real housekeeping must stay outside the undo, which would otherwise delete its objects.
       service.database.subscribe(name, Text.class, _ -> {}).close();
+      service.client.uploadBlob(new ByteArrayInputStream(new byte[9 << 20])).close();
       service.database.execute(tx -> tx.set(first, new Text("first" + name, "changed")));
       try {
         service.database.execute(
             tx -> tx.setLabel(label).set(second, new Text("second" + name, "changed")));
+        undoneCount++;
       } catch (RefusedException refusal) {
         assertThat(refusal).hasMessageContaining("reserved");
       }
     }
+    assertThat(runCommand(ExitCode.SUCCESS, "changes", "--writer", name))
+        .contains("tidemark blob chunks");
     assertThat(runCommand(ExitCode.SUCCESS, "undo", "--writer", name, "--since", since))
-        .contains("0 deleted");
+        .contains("Undid %s commits".formatted(undoneCount));
 
     try (ObjectSnapshot snapshot = owner.database.beginLatest()) {
       assertThat(List.of(snapshot.get(first), snapshot.get(second)))

@@ -124,7 +124,7 @@ class LocalUserTest {
   void bareAddressReachesNoListenerOfAnotherUser() throws Exception {
     String address = FreePorts.findAddress();
     try (ServerSocketChannel listener = openAsOtherUser(ServerSocketChannel::open)) {
-      listener.bind(Addresses.resolve(address));
+      listener.bind(Addresses.resolve(address), /* backlog= */ 4096);
       String reason = "it belongs to user " + OTHER_USER_ID;
       try (ControlClient command = ControlClient.connect(address, TIMEOUT)) {
         assertThatThrownBy(() -> ServerStatus.fetch(command)).hasMessageContaining(reason);
