@@ -35,7 +35,7 @@ Small transactions gain nothing: they were already lazy. The right column also h
 
 **Tests.** `NewInstanceTest`, `FieldLossTest` and `FieldHistoryPropertyTest`.
 
-**The remainder depends on the order.** The failure model first said that a copy loses its fields only if its transaction never meets unknown fields. An independent model-written
+**The remainder depended on the order,** until [bug 704](bugs/bug-704-copy-before-read-loses-field.md). The failure model first said that a copy loses its fields only if its transaction never meets unknown fields. An independent model-written
 test inserted a copy, then read the original, and was saved. Refusing that at the commit was rejected: before it meets unknown fields, a transaction does not match equal records or keep more than
 4 MiB of reads, so a large batch would be refused for one late read. It would also not close the remainder, since a copy that another process made has the inputs of a new record. In 16 orders
 of copying, reading, removing and 10 MB of other updates, no stored field was lost.

@@ -11,15 +11,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenizerVersionTest {
-  /** The first case lacks no resource. */
+  /** ICU4J gets {@code replacement} for {@code resource}. The first case changes nothing. */
   @ParameterizedTest
   @CsvSource({
-    "none.dict, true",
-    "thaidict.dict, false",
-    "burmesedict.dict, false",
-    "cjdict.dict, false"
+    "thaidict.dict, thaidict.dict",
+    "thaidict.dict, laodict.dict",
+    "burmesedict.dict, khmerdict.dict",
+    "cjdict.dict, absent.dict"
   })
-  void icuWithoutADictionaryHasAnotherVersionOrFails(String absentResource, boolean isEqual)
+  void icuWithAnotherDictionaryHasAnotherVersionOrFails(String resource, String replacement)
       throws Exception {
     URL[] classPath =
         Stream.of(Words.class, BreakIterator.class)
@@ -29,7 +29,7 @@ class TokenizerVersionTest {
         new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader()) {
           @Override
           public URL findResource(String name) {
-            return name.endsWith(absentResource) ? null : super.findResource(name);
+            return super.findResource(name.replace(resource, replacement));
           }
         }) {
       Object version;
@@ -38,7 +38,7 @@ class TokenizerVersionTest {
       } catch (ExceptionInInitializerError e) {
         version = e.getCause();
       }
-      assertThat(Words.VERSION.equals(version)).as("%s", version).isEqualTo(isEqual);
+      assertThat(Words.VERSION.equals(version)).as("%s", version).isEqualTo(resource.equals(replacement));
     }
   }
 }
