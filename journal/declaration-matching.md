@@ -21,4 +21,13 @@ Either it is refused, or every member that it can read is listed under the key o
 
 ## Cost
 
-COST1
+CPU time of the calling thread in µs, without the commit, with the check of bug 704. Three alternating runs on two cores of a very busy host; each figure is the best of eight rounds, or of four in the last row.
+The objects have 20 nested records.
+
+| | 0a9530cc | Now |
+|---|---|---|
+| A transaction that edits a member's title, with two indexes | 26.7, 27.8, 26.4 | 28.4, 26.6, 29.3 |
+| A transaction that updates a plain object | 7.9, 6.7, 8.6 | 7.5, 7.0, 7.1 |
+| One update in a transaction of 25,000 | 23.3, 19.9, 19.9 | 25.5, 22.4, 23.0 |
+
+The scan for aliases was not timed.

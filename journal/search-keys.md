@@ -21,4 +21,11 @@ Once 0.5 had added one of version 4, `rebuildIndexes` of 0.4 replaced it with ve
 
 ## Cost
 
-COST2
+Three alternating runs on two cores of a very busy host. Inserts are the calling thread's CPU time in µs without the commit, the best of eight rounds.
+
+| | 0a9530cc | Now |
+|---|---|---|
+| Insert of 350 ASCII words | 122.5, 83.8, 87.8 | 93.4, 89.2, 98.2 |
+| Insert of 109 Chinese and Japanese characters | 174, 160, 160 | 255, 198, 175 |
+| Its writes of objects and entries | 55 | 170 |
+| First use of `Words.VERSION`, in ms | 4, 4, 5 | 313, 236, 256 |

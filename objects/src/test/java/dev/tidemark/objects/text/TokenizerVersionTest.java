@@ -38,7 +38,9 @@ class TokenizerVersionTest {
       } catch (ExceptionInInitializerError e) {
         version = e.getCause();
       }
-      assertThat(Words.VERSION.equals(version)).as("%s", version).isEqualTo(resource.equals(replacement));
+      assertThat(Words.VERSION.equals(version))
+          .as("%s", version)
+          .isEqualTo(resource.equals(replacement));
     }
   }
 }
