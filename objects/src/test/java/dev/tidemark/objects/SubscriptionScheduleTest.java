@@ -144,7 +144,7 @@ class SubscriptionScheduleTest {
       subscriber.isPartitioned = false;
       subscriber.releaseHandler();
     }
-    all.forEach(subscriber -> subscriber.startClose().join());
+    all.forEach(subscriber -> subscriber.subscription.close());
     if (scanPosition != null) {
       database.resetSubscription(name, scanPosition);
     }
