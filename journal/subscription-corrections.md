@@ -47,7 +47,8 @@ delivered again. In 0.4 the process that made the call did that by rewinding the
 ## Cost
 
 - The record has two more fields. A subscriber of 0.4 keeps them as unknown fields, but does not deliver `repeatOids`; the next one of 0.5
-  does. A reset by 0.4 lacks rule 3, and an owner of 0.5 no longer makes up for that. Mixed releases were not run.
+  does. A reset by 0.4 lacks rule 3, and an owner of 0.5 no longer makes up for that.
+  Processes of 0.4 and 0.5 subscribed and reset in turn, twice each, and missed no change. They were not run at the same time.
 - A delivery keeps 8 bytes for each unconfirmed change, and waits for the next renewal at 262,144. That bounds it to about as many
   changes a second. No commit was added to normal delivery. Not timed.
 - A reset beside an owner may deliver changes that the scan already had.
