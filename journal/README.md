@@ -128,6 +128,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The three load failures, run at full size](failure-scenarios.md)
 - [The publishing benchmark](publishing-benchmark.md)
 - [Measuring release 0.4: cold, delayed, and against PostgreSQL](figures-0.4.md)
+- [What the bug fixes of release 0.5 cost](cost-of-fixes-0.5.md)
 - [Measuring flow control](flow-control-measurements.md)
 - [Each feature on a small and a large input](feature-times.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
