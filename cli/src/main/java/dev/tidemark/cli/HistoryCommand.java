@@ -3,12 +3,12 @@ package dev.tidemark.cli;
 import dev.tidemark.client.CommitHistory;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.operations.KeptHistory;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -64,7 +64,7 @@ final class HistoryCommand {
     public Integer call() throws InterruptedException {
       try (Cluster cluster = new Cluster(connection, "history")) {
         CommitHistory history = cluster.getClient().getHistory();
-        long requestedTid = findRequestedTid(history);
+        long requestedTid = findRequestedTid(cluster);
         long deadlineNanos = System.nanoTime() + waitDuration.toNanos();
         long horizonTid = history.trimHistory(requestedTid);
         while (horizonTid < requestedTid && System.nanoTime() - deadlineNanos < 0) {
@@ -87,13 +87,12 @@ final class HistoryCommand {
       return ExitCode.SUCCESS.getCode();
     }
 
-    private long findRequestedTid(CommitHistory history) {
-      Instant time =
-          target.time != null
-              ? target.time.toInstant()
-              : Instant.now().minus(Objects.requireNonNull(target.keptDuration));
+    private long findRequestedTid(Cluster cluster) {
+      if (target.time == null) {
+        return KeptHistory.findStartTid(cluster, Objects.requireNonNull(target.keptDuration));
+      }
       try {
-        return history.findTidAt(time);
+        return cluster.getClient().getHistory().findTidAt(target.time.toInstant());
       } catch (SnapshotTooOldException _) {
         return 0; // That history is gone already.
       }

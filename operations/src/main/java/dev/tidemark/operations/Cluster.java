@@ -12,9 +12,11 @@ import dev.tidemark.server.command.Failures;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,11 @@ public final class Cluster implements AutoCloseable {
   /** See {@link HistoryCommands#locate}. */
   public HistoryCommands.Location locate(@Nullable HistoryPosition earlier, long tid) {
     return callAnyServer(server -> HistoryCommands.locate(server, earlier, tid));
+  }
+
+  /** See {@link HistoryCommands#findTidBefore}. */
+  public OptionalLong findTidBefore(Duration age) {
+    return callAnyServer(server -> HistoryCommands.findTidBefore(server, client.getLastTid(), age));
   }
 
   /**

@@ -1,15 +1,12 @@
 package dev.tidemark.operations;
 
 import dev.tidemark.base.Units;
-import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.GarbageReport;
-import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -67,16 +64,8 @@ public final class GcCommand implements Callable<Integer> {
     if (keptDuration.isZero()) {
       return Long.MAX_VALUE; // A fixed value for "now" lets a repeated command resume the run.
     }
-    Duration sinceEpoch = Duration.between(Instant.EPOCH, Instant.now()).minus(keptDuration);
-    Instant time = sinceEpoch.isNegative() ? Instant.EPOCH : Instant.EPOCH.plus(sinceEpoch);
-    long tid;
-    try {
-      tid = cluster.getClient().getHistory().findTidAt(time);
-    } catch (SnapshotTooOldException _) {
-      // No commit's time exceeds its TID. The primary refuses a TID before its history.
-      tid = Tids.fromInstant(time);
-    }
-    return Math.max(1, tid); // 0 would select the horizon.
+    // 0 would select the horizon. The primary refuses a TID before its history.
+    return Math.max(1, KeptHistory.findStartTid(cluster, keptDuration));
   }
 
   private void printProgress(GarbageReport report) {

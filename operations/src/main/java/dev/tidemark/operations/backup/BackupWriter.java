@@ -110,10 +110,8 @@ final class BackupWriter implements AutoCloseable {
     }
     addIncrements();
     Duration period = schedule.retention();
-    Instant now = Instant.now();
-    if (period != null && Retention.hasExpiredBase(writer.getManifest(), period, now)) {
-      Set<Base> bases = Set.copyOf(verifiedBases);
-      runBesideIncrements(() -> Retention.deleteExpiredFiles(writer, period, now, bases));
+    if (period != null) {
+      deleteExpiredFiles(period);
     }
     verifiedBases.clear();
     return writer.getManifest();
@@ -137,6 +135,22 @@ final class BackupWriter implements AutoCloseable {
             }
           });
       Thread.sleep(FOLLOW_INTERVAL);
+    }
+  }
+
+  private void deleteExpiredFiles(Duration period) throws IOException {
+    BackupManifest manifest = writer.getManifest();
+    Instant now = Instant.now();
+    if (!Retention.hasExpiredBase(manifest, period, now, /* startTid= */ Long.MAX_VALUE)) {
+      return;
+    }
+    long startTid =
+        period.isZero()
+            ? Long.MAX_VALUE
+            : cluster.findTidBefore(period).orElse(Retention.computeStartTid(manifest, period));
+    if (Retention.hasExpiredBase(manifest, period, now, startTid)) {
+      Set<Base> bases = Set.copyOf(verifiedBases);
+      runBesideIncrements(() -> Retention.deleteExpiredFiles(writer, period, now, startTid, bases));
     }
   }
 

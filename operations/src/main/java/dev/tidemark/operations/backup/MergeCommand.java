@@ -87,7 +87,8 @@ public final class MergeCommand implements Callable<Integer> {
         }
         if (retention != null) {
           Set<Base> verifiedBases = Set.of(writer.getManifest().bases().getLast());
-          Retention.deleteExpiredFiles(writer, retention, Instant.now(), verifiedBases);
+          long startTid = Retention.computeStartTid(writer.getManifest(), retention);
+          Retention.deleteExpiredFiles(writer, retention, Instant.now(), startTid, verifiedBases);
         }
         output.printResult(
             new Result(writer.getManifest().getOldestBase().firstTid(), lastTid),

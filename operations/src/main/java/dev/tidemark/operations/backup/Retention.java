@@ -18,20 +18,28 @@ import java.util.concurrent.TimeUnit;
 final class Retention {
   private Retention() {}
 
-  static boolean hasExpiredBase(BackupManifest manifest, Duration period, Instant now) {
-    return findOldestNeededIndex(manifest, period, now) > 0;
+  static boolean hasExpiredBase(
+      BackupManifest manifest, Duration period, Instant now, long startTid) {
+    return findOldestNeededIndex(manifest, period, now, startTid) > 0;
+  }
+
+  /** Returns {@code startTid} without a server: {@code period} before the backup's last TID. */
+  static long computeStartTid(BackupManifest manifest, Duration period) {
+    return manifest.position().tid() - TimeUnit.MICROSECONDS.convert(period);
   }
 
   /**
    * Only the increments may change meanwhile.
    *
+   * @param startTid the start of {@code period} by the cluster's clocks. It stays restorable, even
+   *     if {@code now} or the time of a base comes from a wrong clock
    * @param verifiedBases those that the caller has just read whole, with the increments
    */
   static void deleteExpiredFiles(
-      ManifestWriter writer, Duration period, Instant now, Set<Base> verifiedBases)
+      ManifestWriter writer, Duration period, Instant now, long startTid, Set<Base> verifiedBases)
       throws IOException {
     BackupManifest start = writer.getManifest();
-    int index = findOldestNeededIndex(start, period, now);
+    int index = findOldestNeededIndex(start, period, now, startTid);
     if (index == 0) {
       return;
     }
@@ -90,11 +98,13 @@ final class Retention {
   }
 
   /** Returns the newest base from before the period that the increments have reached, or 0. */
-  private static int findOldestNeededIndex(BackupManifest manifest, Duration period, Instant now) {
+  private static int findOldestNeededIndex(
+      BackupManifest manifest, Duration period, Instant now, long startTid) {
     long startMicros = Tids.fromInstant(now) - TimeUnit.MICROSECONDS.convert(period);
     int neededIndex = 0;
     for (Base base : manifest.bases().stream().skip(1).toList()) {
-      if (base.timeMicros() > startMicros || base.computeReplayTid() > manifest.position().tid()) {
+      if (base.timeMicros() > startMicros
+          || base.computeReplayTid() > Math.min(startTid, manifest.position().tid())) {
         break;
       }
       neededIndex++;

@@ -77,7 +77,8 @@ class BackupLifecycleTest {
     Duration period = Duration.ofDays(1);
     try (Repository repository = TestBackups.openRepository(backup);
         ManifestWriter writer = new ManifestWriter(repository)) {
-      Retention.deleteExpiredFiles(writer, period, times.get(1).plus(period), Set.of());
+      Retention.deleteExpiredFiles(
+          writer, period, times.get(1).plus(period), Long.MAX_VALUE, Set.of());
     }
 
     assertThat(TestBackups.readManifest(backup).bases()).isEqualTo(bases.subList(1, 3));
@@ -86,6 +87,37 @@ class BackupLifecycleTest {
     tids.forEach(fixture::assertRestores);
     fixture.runRestore("--to=" + times.get(1)).assertSuccess();
     fixture.assertRestoredState(tids.getFirst());
+  }
+
+  /** Backdated bases are what a forward jump of this host's clock amounts to. */
+  @Test
+  void retentionDeletesABaseOnlyIfTheClustersClockAgrees() throws Exception {
+    for (int round = 0; round < 2; round++) {
+      fixture.createObjects(1);
+      fixture.runBackup("--base-interval=0s").assertSuccess();
+    }
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository)) {
+      List<Base> backdated =
+          writer.getManifest().bases().stream()
+              .map(base -> new Base(base.firstTid(), base.lastTid(), 1, base.files()))
+              .toList();
+      writer.updateManifest(manifest -> manifest.withBases(backdated, manifest.pendingFiles()));
+    }
+    Base oldestBase = TestBackups.readManifest(backup).getOldestBase();
+
+    fixture.runMerge("--retention=1h").assertSuccess();
+    assertThat(TestBackups.readManifest(backup).bases()).startsWith(oldestBase);
+    fixture.runBackup("--retention=1h", "--base-interval=36500d").assertSuccess();
+    assertThat(TestBackups.readManifest(backup).bases()).startsWith(oldestBase);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              fixture.runBackup("--retention=1s", "--base-interval=36500d").assertSuccess();
+              assertThat(TestBackups.readManifest(backup).bases()).doesNotContain(oldestBase);
+            });
   }
 
   @Test

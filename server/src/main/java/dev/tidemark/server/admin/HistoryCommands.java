@@ -16,6 +16,9 @@ import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import dev.tidemark.transport.tls.Role;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +33,18 @@ public final class HistoryCommands {
    * Asks for the position of {@code tid}.
    *
    * @param earlier a position that must belong to the same history, or null
+   * @param ageMillis the age for {@link Location#agedTid}
    */
-  record Request(@Nullable HistoryPosition earlier, long tid) {}
+  record Request(@Nullable HistoryPosition earlier, long tid, long ageMillis) {}
 
-  /** The position of a TID, and the answering server's horizon and next OID. */
-  public record Location(HistoryPosition position, long horizonTid, long nextOid) {}
+  /**
+   * The position of a TID, and the answering server's horizon and next OID.
+   *
+   * @param agedTid a TID that had been applied at least the request's {@code ageMillis} ago, or 0.
+   *     Null from a server of release 0.4
+   */
+  public record Location(
+      HistoryPosition position, long horizonTid, long nextOid, @Nullable Long agedTid) {}
 
   private HistoryCommands() {}
 
@@ -145,15 +155,33 @@ public final class HistoryCommands {
    * @throws ControlException with {@code INVALID_REQUEST} if {@code earlier} is of another history
    */
   public static Location locate(ControlClient server, @Nullable HistoryPosition earlier, long tid) {
-    return Json.decode(
-        server.runCommand(LOCATE, Json.encode(new Request(earlier, tid))), Location.class);
+    return sendRequest(server, new Request(earlier, tid, /* ageMillis= */ 0));
+  }
+
+  /**
+   * Returns a TID that had been applied at least {@code age} ago by the servers' monotonic clocks,
+   * or 0. It is empty if {@code server} runs release 0.4.
+   *
+   * @param appliedTid a TID that {@code server} must have applied
+   */
+  public static OptionalLong findTidBefore(ControlClient server, long appliedTid, Duration age) {
+    Request request = new Request(null, appliedTid, TimeUnit.MILLISECONDS.convert(age));
+    Long agedTid = sendRequest(server, request).agedTid();
+    return agedTid == null ? OptionalLong.empty() : OptionalLong.of(agedTid);
+  }
+
+  private static Location sendRequest(ControlClient server, Request request) {
+    return Json.decode(server.runCommand(LOCATE, Json.encode(request)), Location.class);
   }
 
   private static Location answer(ServerCore core, Request request) throws InterruptedException {
     ReplicatedState state = awaitTid(core, request.tid());
     checkHistory(state, request.earlier());
     return new Location(
-        state.getHistoryPosition(request.tid()), state.getHorizonTid(), state.getNextOid());
+        state.getHistoryPosition(request.tid()),
+        state.getHorizonTid(),
+        state.getNextOid(),
+        state.getTimeline().getTidBefore(Duration.ofMillis(request.ageMillis())));
   }
 
   static void checkHistory(ReplicatedState state, @Nullable HistoryPosition earlier) {
