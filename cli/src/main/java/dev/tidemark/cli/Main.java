@@ -4,6 +4,7 @@ import dev.tidemark.benchmark.command.BenchCommand;
 import dev.tidemark.benchmark.command.DemoCommand;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.torture.TortureCommand;
+import dev.tidemark.client.AmbiguousTimeException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
@@ -111,6 +112,7 @@ public final class Main {
       ExitCode code =
           switch (failure) {
             case UnavailableException _ -> ExitCode.UNAVAILABLE;
+            case AmbiguousTimeException _ -> ExitCode.USAGE;
             case RefusedException refusal -> Failures.getExitCode(refusal.getCode());
             default -> ExitCode.FAILURE;
           };

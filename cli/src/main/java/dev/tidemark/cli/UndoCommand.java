@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.client.AmbiguousTimeException;
 import dev.tidemark.client.CommitDetails;
 import dev.tidemark.client.CommitHistory;
 import dev.tidemark.client.CommitSummary;
@@ -107,13 +108,17 @@ final class UndoCommand implements Callable<Integer> {
   private LongStream selectTids(TidemarkClient client, CommitFilter filter) {
     CommitHistory history = client.getHistory();
     HousekeepingCommits housekeeping = new HousekeepingCommits(client);
-    long maxTid = until == null ? client.getLastTid() : history.findTidAt(until.toInstant());
+    long lastTid = client.getLastTid();
+    long maxTid = until == null ? lastTid : history.findTidAt(until.toInstant());
+    // The commits above maxTid are read too, since one of them may be dated up to --until.
     Stream<CommitSummary> commits =
         since == null
-            ? history.listLatestCommits(maxTid, filter)
-            : history.listCommits(history.findTidAt(since.toInstant()), maxTid, filter);
+            ? history.listLatestCommits(Math.max(lastTid, maxTid), filter)
+            : history.listCommits(
+                history.findTidAt(since.toInstant()), Math.max(lastTid, maxTid), filter);
     long[] tids =
         commits
+            .filter(commit -> isInPeriod(commit.details(), maxTid))
             .filter(commit -> !housekeeping.isHousekeeping(commit))
             .mapToLong(CommitSummary::getTid)
             .sorted()
@@ -122,6 +127,19 @@ final class UndoCommand implements Callable<Integer> {
       checkBatchStartIsRetained(client, tids[0], tids[tids.length - 1]);
     }
     return LongStream.of(tids);
+  }
+
+  /** Takes a commit above the TID of {@code --since}, and refuses if its time contradicts that. */
+  private boolean isInPeriod(CommitDetails commit, long maxTid) {
+    boolean isInPeriodByTime =
+        (since == null || commit.time().isAfter(since.toInstant()))
+            && (until == null || !commit.time().isAfter(until.toInstant()));
+    if (isInPeriodByTime != (commit.tid() <= maxTid)) {
+      throw new AmbiguousTimeException(
+          "Nothing was undone, because a server's clock was wrong: TID %s is dated %s, out of TID order. Select the commits with --tid; 'tidemark changes' lists them"
+              .formatted(commit.tid(), commit.time()));
+    }
+    return isInPeriodByTime;
   }
 
   /** Refuses a selection that may be only the end of a batch (journal/undo.md). */
@@ -133,6 +151,8 @@ final class UndoCommand implements Callable<Integer> {
         duration.compareTo(MIN_TIME_BEFORE_BATCH) > 0 ? duration : MIN_TIME_BEFORE_BATCH;
     try {
       var _ = client.getHistory().findTidAt(firstTime.minus(margin));
+    } catch (AmbiguousTimeException _) {
+      // The change log reaches back to that time.
     } catch (SnapshotTooOldException e) {
       throw new CommandException(
           ExitCode.USAGE,

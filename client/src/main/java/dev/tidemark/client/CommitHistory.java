@@ -49,6 +49,8 @@ public interface CommitHistory {
    * Returns the snapshot with the commits that are dated up to {@code time} by the cluster's clock.
    *
    * @throws SnapshotTooOldException if the change log no longer reaches back to {@code time}
+   * @throws AmbiguousTimeException if a commit next to {@code time} has no time, or two on
+   *     different sides of it, or if the times run backward across it
    */
   long findTidAt(Instant time);
 

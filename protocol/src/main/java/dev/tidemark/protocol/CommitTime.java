@@ -5,8 +5,8 @@ package dev.tidemark.protocol;
  * increase, so an earlier wrong value does not affect it.
  *
  * @param micros the time by the cluster's clock, or 0 if it was unknown
- * @param alternativeMicros equal to {@code micros}, unless the primary's wall clock disagreed and
- *     no other clock decided between the two; then it is the wall clock's reading. In a record of
+ * @param alternativeMicros equal to {@code micros}, unless a voter's wall clock disagreed and no
+ *     other clock decided between the two; then it is that wall clock's reading. In a record of
  *     release 0.3 it can also be a client's reading
  * @param disputedByClient in a record of release 0.3, whether a client's clock disputed the earlier
  *     of the two times, or supplied it without confirmation by the server's wall clock
@@ -28,5 +28,13 @@ public record CommitTime(long micros, long alternativeMicros, boolean disputedBy
 
   public boolean isDisputed() {
     return micros != alternativeMicros;
+  }
+
+  public long getEarliestMicros() {
+    return Math.min(micros, alternativeMicros);
+  }
+
+  public long getLatestMicros() {
+    return Math.max(micros, alternativeMicros);
   }
 }

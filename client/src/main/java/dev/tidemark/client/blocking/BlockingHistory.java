@@ -16,8 +16,6 @@ import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
-import dev.tidemark.protocol.Message.CommitList;
-import dev.tidemark.protocol.Tids;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
@@ -108,34 +106,11 @@ final class BlockingHistory implements CommitHistory {
         .flatMap(revisions -> revisions.orElseThrow().stream());
   }
 
-  /** No commit's time exceeds its TID, so the search starts at the TID of {@code time}. */
   @Override
   public long findTidAt(Instant time) {
     SnapshotPoint latest = Futures.await(core.chooseLatestSnapshot());
-    if (!time.isBefore(Tids.toInstant(latest.tid()))) {
-      return latest.tid();
-    }
     CommitReader reader = new CommitReader(core, latest.generation());
-    long timeTid = time.isBefore(Instant.EPOCH) ? 0 : Tids.fromInstant(time);
-    long floorTid = reader.fetchExpiredTid(latest.tid());
-    long lowTid = Math.max(timeTid, floorTid);
-    for (long highTid = latest.tid(); lowTid < highTid; ) {
-      long middleTid = lowTid + (highTid - lowTid) / 2;
-      CommitList page = reader.fetchPage(middleTid, highTid, 1, CommitFilter.ALL);
-      List<LoggedCommit> next = page.commits();
-      if (page.floorTid() > middleTid) {
-        floorTid = page.floorTid();
-        lowTid = floorTid;
-      } else if (!next.isEmpty() && !describeCommit(next.getFirst()).time().isAfter(time)) {
-        lowTid = next.getFirst().getTid();
-      } else {
-        highTid = middleTid;
-      }
-    }
-    if (lowTid == floorTid && timeTid < floorTid) {
-      throw new SnapshotTooOldException("The change log does not reach back to " + time);
-    }
-    return client.findEquivalentTid(lowTid);
+    return client.findEquivalentTid(new TimeSearch(reader, latest.tid(), time).findTid());
   }
 
   /** Returns nothing before the object's creation, and below the horizon. */

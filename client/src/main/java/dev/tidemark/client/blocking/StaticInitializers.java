@@ -63,6 +63,7 @@ public final class StaticInitializers {
       client.session.ServerSelector
       client.session.Session
       protocol.AddedReferences
+      protocol.ClusterIdentity
       protocol.CommitFilter
       protocol.CommitRecord
       protocol.CommitRecord$Field

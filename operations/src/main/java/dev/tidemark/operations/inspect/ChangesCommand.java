@@ -112,7 +112,9 @@ public final class ChangesCommand implements Callable<Integer> {
       if (page.floorTid() > Math.max(requiredTid, acceptedFloorTid)) {
         throw createExpiredException(page, requiredTid);
       }
-      page.commits().forEach(this::printCommit);
+      page.commits().stream()
+          .filter(commit -> since == null || !isAtOrBefore(commit, since))
+          .forEach(this::printCommit);
       listedTid = page.lastTid();
     }
     return listedTid;
@@ -128,7 +130,8 @@ public final class ChangesCommand implements Callable<Integer> {
 
   /**
    * Searches for the last commit that is certainly dated at or before {@link #since}. A commit
-   * without a certain time counts as later, so the list errs toward too many.
+   * without a certain time counts as later, so the list errs toward too many. Times may run
+   * backward above {@code sinceTid}, so the search skips no commit there.
    *
    * @param sinceTid no commit up to it is dated after {@link #since}, as no time exceeds its TID
    */
@@ -151,7 +154,7 @@ public final class ChangesCommand implements Callable<Integer> {
     if (lowTid == floorTid && sinceTid + 1 < floorTid) {
       throw createExpiredException(emptyPage, sinceTid + 1);
     }
-    return lowTid;
+    return Math.min(lowTid, Math.max(sinceTid, floorTid));
   }
 
   /** Returns {@code since} as a TID from 0 to {@code lastTid}. */
@@ -165,8 +168,7 @@ public final class ChangesCommand implements Callable<Integer> {
 
   private static boolean isAtOrBefore(CommitListing.Commit commit, OffsetDateTime since) {
     CommitTime time = commit.time();
-    long latestMicros =
-        Math.max(Math.max(time.micros(), time.alternativeMicros()), commit.clientMicros());
+    long latestMicros = Math.max(time.getLatestMicros(), commit.clientMicros());
     return time.isKnown() && !Tids.toInstant(latestMicros).isAfter(since.toInstant());
   }
 
