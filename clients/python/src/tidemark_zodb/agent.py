@@ -86,6 +86,10 @@ class VoteOptions(NamedTuple):
     undone_tids: Collection[int] = ()
 
 
+# Among the linked OIDs of a commit of release 0.1, which recorded none.
+UNKNOWN_OID = b"\xff" * 8
+
+
 class Commit(NamedTuple):
     tid: int
     details: CommitDetails

@@ -8,7 +8,7 @@ from ZODB.POSException import ConflictError, DanglingReferenceError, ReadConflic
 from ZODB.TimeStamp import TimeStamp
 from ZODB.utils import oid_repr, z64
 
-from tidemark_zodb.agent import Commit
+from tidemark_zodb.agent import UNKNOWN_OID, Commit
 from tidemark_zodb.commit import PendingCommit
 from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.conflicts import Store, WriteBuilder
@@ -163,7 +163,7 @@ class Undo:
         for commit in iterate_commits(
             snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
         ):
-            if not (
+            if UNKNOWN_OID in commit.linked_oids or not (
                 deleted_oids.isdisjoint([*commit.linked_oids, *commit.oids])
                 and self._possible_referrer_oids.isdisjoint(commit.oids)
             ):

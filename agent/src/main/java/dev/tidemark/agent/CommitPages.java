@@ -19,6 +19,9 @@ final class CommitPages {
   /** A page ends with the commit that exceeds this. */
   private static final int PAGE_BYTES = 1 << 20;
 
+  /** Stands for the linked OIDs of a commit that did not record them. It is no valid OID. */
+  private static final long UNKNOWN_OID = -1;
+
   private CommitPages() {}
 
   /** Returns the first of the commits in {@code (afterTid, lastTid]}. */
@@ -43,16 +46,24 @@ final class CommitPages {
     return reply;
   }
 
+  /** Release 0.1 recorded no references, and neither a client's name nor a label. */
+  static long[] listLinkedOids(CommitSummary commit) {
+    boolean mayLackRecord =
+        commit.details().clientName().isEmpty() && commit.details().label().isEmpty();
+    return mayLackRecord ? new long[] {UNKNOWN_OID} : commit.addedReferences();
+  }
+
   private static ByteBuffer encodeCommit(CommitSummary commit) {
     byte[] label = commit.details().label().getBytes(StandardCharsets.UTF_8);
     byte[] metadata = commit.details().metadata();
-    int oidCount = commit.objectOids().length + commit.addedReferences().length;
+    long[] linkedOids = listLinkedOids(commit);
+    int oidCount = commit.objectOids().length + linkedOids.length;
     ByteBuffer entry =
         ByteBuffer.allocate(
             (1 + oidCount) * Long.BYTES + 4 * Integer.BYTES + label.length + metadata.length);
     entry.putLong(commit.details().tid());
     entry.putInt(label.length).put(label).putInt(metadata.length).put(metadata);
-    for (long[] oids : List.of(commit.objectOids(), commit.addedReferences())) {
+    for (long[] oids : List.of(commit.objectOids(), linkedOids)) {
       entry.putInt(oids.length);
       Arrays.stream(oids).forEach(entry::putLong);
     }

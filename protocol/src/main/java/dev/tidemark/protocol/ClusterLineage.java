@@ -1,14 +1,19 @@
 package dev.tidemark.protocol;
 
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What a client remembers of the cluster that it used last: the IDs in its identity. */
 public record ClusterLineage(UUID databaseId, UUID clusterId, List<UUID> ancestorIds) {
+  /** Marks the line of the checksum, which release 0.4 lacks, and reads as one more ancestor. */
+  private static final long CHECKSUM_PREFIX = 0x7469_6465_0000_0000L;
+
   public static ClusterLineage createFrom(ClusterIdentity cluster) {
     return new ClusterLineage(
         cluster.databaseId(),
@@ -44,17 +49,35 @@ public record ClusterLineage(UUID databaseId, UUID clusterId, List<UUID> ancesto
    */
   public static ClusterLineage parseText(String text) {
     List<UUID> ids = text.lines().map(UUID::fromString).toList();
+    if (!ids.isEmpty() && ids.getLast().getMostSignificantBits() == CHECKSUM_PREFIX) {
+      UUID checksum = ids.getLast();
+      ids = ids.subList(0, ids.size() - 1);
+      if (!checksum.equals(computeChecksum(ids))) {
+        throw new IllegalArgumentException("the IDs do not match their checksum " + checksum);
+      }
+    }
     if (ids.size() < 2) {
       throw new IllegalArgumentException("expected at least 2 IDs, but found " + ids.size());
     }
     return new ClusterLineage(ids.get(0), ids.get(1), ids.subList(2, ids.size()));
   }
 
-  /** Returns one ID on each line: of the database, of the cluster, and of each ancestor. */
+  /**
+   * Returns one ID on each line: of the database, the cluster and each ancestor, and a checksum.
+   */
   public String formatText() {
-    return Stream.concat(Stream.of(databaseId, clusterId), ancestorIds.stream())
-        .map(id -> id + "\n")
-        .collect(Collectors.joining());
+    List<UUID> ids = Stream.concat(Stream.of(databaseId, clusterId), ancestorIds.stream()).toList();
+    return formatIds(ids) + formatIds(List.of(computeChecksum(ids)));
+  }
+
+  private static String formatIds(List<UUID> ids) {
+    return ids.stream().map(id -> id + "\n").collect(Collectors.joining());
+  }
+
+  private static UUID computeChecksum(List<UUID> ids) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(formatIds(ids).getBytes(StandardCharsets.US_ASCII));
+    return new UUID(CHECKSUM_PREFIX, checksum.getValue());
   }
 
   /**

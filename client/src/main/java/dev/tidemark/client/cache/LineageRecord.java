@@ -30,7 +30,7 @@ final class LineageRecord {
   private final Map<UUID, HistoryPosition> positionsByClusterId = new HashMap<>();
 
   private @Nullable UUID recoveredClusterId;
-  private @Nullable ClusterLineage ownLineage;
+  private @Nullable UUID boundClusterId;
   private String storedText = "";
 
   LineageRecord(
@@ -40,8 +40,8 @@ final class LineageRecord {
     if (files != null) {
       background.tryDiskOperation(
           "read the ID of its cluster", () -> storedText = files.readLineage());
-      ownLineage = tryParseText(storedText);
-      // Releases up to 0.4 wrote no file for a database's first cluster.
+      ClusterLineage ownLineage = tryParseText(storedText);
+      // The file is damaged, or a release up to 0.4 wrote none for a database's first cluster.
       if (ownLineage == null && checkpoint != null) {
         ownLineage =
             ClusterLineage.createFrom(
@@ -55,9 +55,9 @@ final class LineageRecord {
                   .map(this::tryParseText)
                   .filter(Objects::nonNull)
                   .forEach(knownLineages::add));
-      if (checkpoint != null) {
+      if (checkpoint != null && ownLineage != null) {
         recoveredClusterId =
-            checkpoint.clusterId() != null ? checkpoint.clusterId() : findClusterId();
+            Objects.requireNonNullElse(checkpoint.clusterId(), ownLineage.clusterId());
         addPosition(recoveredClusterId, checkpoint.position());
       }
       background.tryDiskOperation(
@@ -97,9 +97,12 @@ final class LineageRecord {
     }
   }
 
-  /** Returns the cluster that was used last with this cache, or null. */
+  /**
+   * Returns the cluster of the cache's position, or null. After a crash, the file may already name
+   * its successor.
+   */
   @Nullable UUID findClusterId() {
-    return ownLineage == null ? null : ownLineage.clusterId();
+    return boundClusterId != null ? boundClusterId : recoveredClusterId;
   }
 
   /** See {@link ObjectCache#findLineage}. */
@@ -109,7 +112,8 @@ final class LineageRecord {
 
   /** Writes on the calling thread, so that the file precedes any use of {@code cluster}. */
   void recordCluster(ClusterIdentity cluster) {
-    ownLineage = ClusterLineage.createFrom(cluster);
+    ClusterLineage ownLineage = ClusterLineage.createFrom(cluster);
+    boundClusterId = cluster.clusterId();
     knownLineages.clear();
     knownLineages.add(ownLineage);
     String text = ownLineage.formatText();
