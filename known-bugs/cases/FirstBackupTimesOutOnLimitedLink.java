@@ -1,5 +1,5 @@
 // Promise (own servers), backup.md: "The run fails only if every server does".
-// Trigger: a link of 40 Mbit/s to the server, and a database of 400 MB. No fault.
+// Trigger: the 12 connections of a copy share 40 Mbit/s, and the database has 400 MB. No fault.
 // Expected: the backup completes, in about 80 s.
 // Got: exit code 3, "no reply within 10000 ms", although bytes keep arriving.
 // CONTROL=1 gives the link 400 Mbit/s.
@@ -21,7 +21,7 @@ void main() {
           }
         }
         int port = Integer.parseInt(System.getenv("FREE_PORT")) + 15;
-        var _ = new LimitedLink(port, cluster.getAddresses(), IS_CONTROL ? 50_000_000 : 5_000_000);
+        var _ = new LimitedLink(port, cluster.getAddresses(), IS_CONTROL ? 4_200_000 : 420_000);
         CommandResult result =
             runTidemark(
                 "backup",
