@@ -21,17 +21,13 @@ final class BatchLoader<T> {
 
   private final ObjectSnapshot snapshot;
   private final Class<T> type;
-  private final TypeSelector selector;
+  private final TypeFilter filter;
   private int batchSize = 4;
 
   BatchLoader(ObjectSnapshot snapshot, Class<T> type, TypeFilter filter) {
     this.type = type;
-    this.selector = new TypeSelector(snapshot, filter);
+    this.filter = filter;
     this.snapshot = snapshot;
-  }
-
-  TypeSelector getSelector() {
-    return selector;
   }
 
   /** Returns how many OIDs the next batch should have, from the sizes of the last. */
@@ -87,7 +83,7 @@ final class BatchLoader<T> {
    */
   Optional<T> decode(ObjectVersion version) {
     byte[] data = version.data();
-    return data != null && selector.isSelected(version)
+    return data != null && ObjectCodec.testHeader(version.oid(), data, filter::isSelected)
         ? Optional.of(type.cast(snapshot.database.codec.decodeObject(version.oid(), data).value()))
         : Optional.empty();
   }

@@ -50,7 +50,7 @@ public final class ChangeFeed<T> implements AutoCloseable {
   ChangeFeed(ObjectSnapshot snapshot, long afterTid, Class<T> type, TypeFilter filter) {
     this.snapshot = snapshot;
     loader = new BatchLoader<>(snapshot, type, filter);
-    removals = new FeedRemovals<>(snapshot.database.getClient(), loader);
+    removals = new FeedRemovals<>(snapshot.database.getClient(), loader, filter);
     queuedTid = afterTid;
     resumeTid = afterTid;
   }

@@ -5,6 +5,8 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.objects.value.ObjectHeader;
+import dev.tidemark.objects.value.TypeFilter;
 import dev.tidemark.protocol.ErrorCode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Finds the objects that have left the type of a {@link ChangeFeed}, and their previous values. */
 final class FeedRemovals<T> {
@@ -21,12 +24,12 @@ final class FeedRemovals<T> {
 
   private final TidemarkClient client;
   private final BatchLoader<T> loader;
-  private final TypeSelector selector;
+  private final TypeFilter filter;
 
-  FeedRemovals(TidemarkClient client, BatchLoader<T> loader) {
+  FeedRemovals(TidemarkClient client, BatchLoader<T> loader, TypeFilter filter) {
     this.client = client;
     this.loader = loader;
-    this.selector = loader.getSelector();
+    this.filter = filter;
   }
 
   /** Returns, by OID, those of {@code versions} that may have had the type and no longer do. */
@@ -35,7 +38,9 @@ final class FeedRemovals<T> {
     Map<Long, LongArrayList> oidsByTid = new HashMap<>();
     LongArrayList retypedOids = new LongArrayList();
     for (ObjectVersion version : versions) {
-      if (!version.exists() || (!selector.isSelected(version) && selector.wasSelected(version))) {
+      if (!version.exists()
+          || (!testHeader(version, filter::isSelected)
+              && testHeader(version, filter::wasSelected))) {
         previousValues.put(version.oid(), Optional.empty());
         oidsByTid.computeIfAbsent(version.startTid(), _ -> new LongArrayList()).add(version.oid());
         if (version.exists()) {
@@ -83,11 +88,16 @@ final class FeedRemovals<T> {
       Optional<T> value = loader.decode(previous);
       if (value.isPresent()) {
         previousValues.put(previous.oid(), value);
-      } else if (!selector.wasSelected(previous)) {
+      } else if (!testHeader(previous, filter::wasSelected)) {
         previousValues.remove(previous.oid());
       }
     } catch (SchemaException _) {
       // An unreadable object may have been deleted for that reason, and must not stop the feed.
     }
+  }
+
+  private static boolean testHeader(ObjectVersion version, Predicate<ObjectHeader> test) {
+    byte[] data = version.data();
+    return data != null && ObjectCodec.testHeader(version.oid(), data, test);
   }
 }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The changes of a collection's definitions, in one transaction. Each starts or ends work that
@@ -222,14 +221,6 @@ final class IndexLifecycle {
                     "The collection %s has the index %s of release 0.2 or 0.3, whose definition only the application has. Pass it to openCollection and call rebuildIndexes, or drop it"
                         .formatted(collection.stored.name(), index.name())))
         .definition;
-  }
-
-  /** Records {@code typeNames}, unless the collection has them or has never recorded any. */
-  void addMemberTypes(Set<String> typeNames) {
-    Set<String> memberTypes = new TreeSet<>(collection.stored.memberTypes());
-    if (!memberTypes.isEmpty() && memberTypes.addAll(typeNames)) {
-      storeDefinitions(collection.stored.withMemberTypes(memberTypes));
-    }
   }
 
   private void storeDefinitions(StoredCollection stored) {

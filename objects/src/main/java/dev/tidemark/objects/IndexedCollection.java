@@ -1,7 +1,6 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.client.RefusedException;
 import dev.tidemark.objects.expression.IndexDefinition;
 import dev.tidemark.objects.index.StoredCollection;
 import dev.tidemark.objects.schema.TypeIdentity;
@@ -9,6 +8,7 @@ import dev.tidemark.objects.value.Decoded;
 import dev.tidemark.objects.value.Membership;
 import dev.tidemark.objects.value.ObjectHeader;
 import dev.tidemark.objects.value.TypeFilter;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -52,7 +52,6 @@ public final class IndexedCollection<T> {
     checkDistinctNames();
     definitions = database.run(this::openDefinitions);
     admin = new CollectionAdmin(database, definitions.oid());
-    recordMemberTypes();
   }
 
   /**
@@ -395,16 +394,6 @@ public final class IndexedCollection<T> {
     return existing.get();
   }
 
-  /** Lets the scans and feeds of code without this type hierarchy see a new subtype's members. */
-  private void recordMemberTypes() {
-    try {
-      database.execute(
-          transaction -> admin.openLifecycle(transaction).addMemberTypes(getTypeNames()));
-    } catch (RefusedException _) {
-      // A reader or a limited writer leaves that to the next application with full rights.
-    }
-  }
-
   private void checkDistinctNames() {
     Set<String> names = new HashSet<>();
     for (Index<T, ?, ?> index : declarations) {
@@ -417,9 +406,17 @@ public final class IndexedCollection<T> {
 
   /** Returns the stored names of the member type, its subtypes and its sealed interfaces. */
   private Set<String> getTypeNames() {
-    return Stream.concat(
-            TypeFilter.streamSubtypes(memberType), TypeFilter.streamSealedInterfaces(memberType))
+    return Stream.concat(streamSubtypes(memberType), TypeFilter.streamSealedInterfaces(memberType))
         .flatMap(type -> TypeIdentity.getInstance(type).streamNames())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static Stream<Class<?>> streamSubtypes(Class<?> type) {
+    return Stream.concat(
+        Stream.of(type),
+        type.isSealed()
+            ? Arrays.stream(type.getPermittedSubclasses())
+                .flatMap(IndexedCollection::streamSubtypes)
+            : Stream.empty());
   }
 }

@@ -127,7 +127,8 @@ public sealed class ObjectSnapshot implements AutoCloseable permits ObjectTransa
   public <T> Optional<Ref<T>> findReference(long oid, Class<T> type) {
     TypeFilter filter = database.codec.createFilter(type);
     ObjectVersion version = findVersion(oid);
-    return version != null && new TypeSelector(this, filter).isSelected(version)
+    byte[] data = version == null ? null : version.data();
+    return data != null && ObjectCodec.testHeader(oid, data, filter::isSelected)
         ? Optional.of(new Ref<>(oid))
         : Optional.empty();
   }

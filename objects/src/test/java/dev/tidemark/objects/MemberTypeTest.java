@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.References;
 import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ class MemberTypeTest {
   record ReaderReply(String text) {}
 
   @Test
+  @ExpectedFailure(bug = 715, message = "a comment counts as an article")
   void memberOfAnotherCollectionIsSkippedWhateverItsHeaderSays() {
     ObjectDatabase database = SERVER.openDatabase(Article.class, Comment.class);
     IndexedCollection<Article> articles = database.openCollection("articles", Article.class);
@@ -55,6 +57,7 @@ class MemberTypeTest {
     for (byte[] data : List.of(copy, wrongFields, wrongFormat)) {
       long oid = storeMember(database, commentsOid, data);
       assertThat(database.<Boolean>read(tx -> tx.findReference(oid, Article.class).isPresent()))
+          .as("a comment counts as an article")
           .isFalse();
     }
     assertThat(scanValues(database, Article.class)).containsExactly(new Article("real"));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the fields that have a default.
  *
  * @param members the root of the {@code MemberMap}
- * @param memberTypes the stored names of the types with which it was opened
+ * @param memberTypes the stored names of the types with which it was created
  * @param previousMembers the maps of members whose objects a rebuild has yet to protect
  * @param counts the {@link CountMap}s, each under the name of its index or {@link
  *     #MEMBER_COUNT_NAME}. One that is being dropped is among the indexes instead
@@ -171,11 +171,6 @@ public record StoredCollection(
 
   public StoredCollection removeIndex(StoredIndex index) {
     return withIndexes(indexes.stream().filter(each -> !each.equals(index)).toList());
-  }
-
-  public StoredCollection withMemberTypes(Set<String> typeNames) {
-    return new StoredCollection(
-        name, members, indexes, membersDescriptor, typeNames, previousMembers, counts);
   }
 
   public StoredCollection withPreviousMembers(List<Ref<?>> roots) {

@@ -85,29 +85,6 @@ public final class TypeFilter {
     return false;
   }
 
-  /**
-   * Returns whether a collection that was opened with the stored names {@code memberTypes} can have
-   * members of the selected type. It can if a sealed interface joins the two, since a later code
-   * version may have added a subtype.
-   */
-  public boolean overlapsTypes(Set<String> memberTypes) {
-    return streamSubtypes(type)
-        .flatMap(subtype -> Stream.concat(Stream.of(subtype), streamSealedInterfaces(subtype)))
-        .distinct()
-        .flatMap(TypeFilter::streamSubtypes)
-        .flatMap(related -> TypeIdentity.getInstance(related).streamNames())
-        .anyMatch(memberTypes::contains);
-  }
-
-  /** Returns {@code type}, and all types that it permits, directly or not. */
-  public static Stream<Class<?>> streamSubtypes(Class<?> type) {
-    return Stream.concat(
-        Stream.of(type),
-        type.isSealed()
-            ? Arrays.stream(type.getPermittedSubclasses()).flatMap(TypeFilter::streamSubtypes)
-            : Stream.empty());
-  }
-
   /** Returns whether an earlier version of the object had the selected type. */
   public boolean wasSelected(ObjectHeader header) {
     return !Collections.disjoint(selectedHashes, header.formerTypeHashes());
