@@ -43,9 +43,7 @@ final class LineageRecord {
       ClusterLineage ownLineage = tryParseText(storedText);
       // The file is damaged, or a release up to 0.4 wrote none for a database's first cluster.
       if (ownLineage == null && checkpoint != null) {
-        ownLineage =
-            ClusterLineage.createFrom(
-                ClusterIdentity.createInitial(checkpoint.position().databaseId()));
+        ownLineage = createInitialLineage(checkpoint);
         knownLineages.add(ownLineage);
       }
       background.tryDiskOperation(
@@ -66,8 +64,21 @@ final class LineageRecord {
               files.readSharedCheckpoints(Checkpoint.MAX_HEADER_BYTES).stream()
                   .map(Checkpoint::tryDecodeHeader)
                   .filter(Objects::nonNull)
-                  .forEach(shared -> addPosition(shared.clusterId(), shared.position())));
+                  .forEach(this::addSharedCheckpoint));
     }
+  }
+
+  private static ClusterLineage createInitialLineage(Checkpoint checkpoint) {
+    return ClusterLineage.createFrom(
+        ClusterIdentity.createInitial(checkpoint.position().databaseId()));
+  }
+
+  /**
+   * A slot of release 0.4 may name its database only in its checkpoint, and its cluster nowhere.
+   */
+  private void addSharedCheckpoint(Checkpoint checkpoint) {
+    knownLineages.add(createInitialLineage(checkpoint));
+    addPosition(checkpoint.clusterId(), checkpoint.position());
   }
 
   private void addPosition(@Nullable UUID clusterId, HistoryPosition position) {

@@ -6,10 +6,12 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.HistoryPosition;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Neither damage nor a crash makes a cache claim a database or a position that it never had. */
 class CacheLineageTest {
@@ -55,6 +57,19 @@ class CacheLineageTest {
     try (ObjectCache cache = openCache()) {
       assertThat(cache.findSeenPosition(successorId)).isNull();
       assertThat(cache.findSeenPosition(DATABASE_ID)).isEqualTo(POSITION);
+    }
+  }
+
+  @Test
+  void newSlotLearnsTheDatabaseFromASlotWithoutAClusterFile(@TempDir Path directory) {
+    CacheLimits limits = CacheLimits.ofCapacity(1 << 20);
+    try (ObjectCache first = ObjectCaches.openInDirectory(directory, limits)) {
+      assertThat(first.checkpoint(POSITION).join()).isTrue();
+
+      try (ObjectCache second = ObjectCaches.openInDirectory(directory, limits)) {
+        assertThat(second.findLineage(null))
+            .isEqualTo(new ClusterLineage(DATABASE_ID, DATABASE_ID, List.of()));
+      }
     }
   }
 

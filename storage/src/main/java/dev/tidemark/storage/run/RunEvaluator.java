@@ -78,6 +78,11 @@ public final class RunEvaluator {
     return changes;
   }
 
+  /** Returns the input of the started flushes and merges of all maps. */
+  long sumTaskBytes() {
+    return statesByRoot.values().stream().mapToLong(state -> state.taskBytes).sum();
+  }
+
   /** Drops the state of {@code oid}, which a commit replaces or deletes as a plain object. */
   public void forgetMap(long oid) {
     RunMapState state = statesByRoot.remove(oid);

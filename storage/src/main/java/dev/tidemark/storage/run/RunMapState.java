@@ -16,6 +16,9 @@ final class RunMapState {
   /** The started flushes and merges, by their {@link LogTable} or {@link Merge}. */
   final Map<Object, MergeTask> tasks = new HashMap<>();
 
+  /** The {@link #tableBytes} of the tables that this process has sealed, until they are flushed. */
+  final Map<LogTable, Integer> sealedBytesByTable = new HashMap<>();
+
   /** The input of {@link #tasks}, which bounds their results. */
   long taskBytes;
 

@@ -156,6 +156,7 @@ final class RunMapUpdate {
 
     List<LogTable> tables = new ArrayList<>(root.tables());
     tables.add(tables.removeLast().withSealedCount(state.slotCount));
+    state.sealedBytesByTable.put(tables.getLast(), state.tableBytes);
     List<LogTable> flushedTables = new ArrayList<>();
     int keptCount = directRun == null ? RunLimits.FLUSH_DELAY_TICKS : 0;
     while (tables.size() > keptCount && tryFlushTable(state, tables.getFirst(), editor, limits)) {
@@ -249,11 +250,9 @@ final class RunMapUpdate {
     RunRoot root = state.root;
     RunLimits limits = RunLimits.fromNodeBytes(root.maxNodeBytes());
     state.taskBytes = 0;
+    state.sealedBytesByTable.keySet().retainAll(root.tables());
     for (LogTable table : root.tables().subList(0, root.tables().size() - 1)) {
-      state.taskBytes +=
-          (long) limits.getTableBytes()
-              * table.capacity()
-              / limits.computeSlotCount(Long.MAX_VALUE);
+      state.taskBytes += state.sealedBytesByTable.getOrDefault(table, limits.getTableBytes());
       startTask(state, table, () -> computeFlush(table, limits));
     }
     RunReader reader = createReader(RunReader.Mode.BLOCKING);

@@ -63,6 +63,27 @@ final class RunFormatTest {
   }
 
   @Test
+  void flushOfATableWithFewSlotsIsChargedItsBytes() {
+    RunMapFixture map = new RunMapFixture(4096, 0, Runnable::run);
+    for (int member = 0; map.readRoot().tables().size() == 1; member++) {
+      int ownMember = member;
+      map.update(
+          IntStream.range(0, 300)
+              .mapToObj(word -> createPut(createKey(word, ownMember), new byte[480]))
+              .toList());
+    }
+    LogTable sealed = map.readRoot().tables().getFirst();
+    int sealedBytes =
+        map.createReader().readSlot(sealed.firstOid() + sealed.sealedCount() - 1).tableBytes();
+    assertThat(sealedBytes).isGreaterThan(MIB / 4);
+    assertThat(map.sumTaskBytes()).isEqualTo(sealedBytes);
+
+    map.restart(false);
+    map.update(List.of(createPut(createKey(0, 0), new byte[0])));
+    assertThat(map.sumTaskBytes()).isGreaterThanOrEqualTo(sealedBytes);
+  }
+
+  @Test
   void malformedInputOfAMergeRefusesVotesAndIsSkippedByARecovery() {
     RunMapFixture map = new RunMapFixture(512, 0, Runnable::run);
     List<Operation> puts = new ArrayList<>();

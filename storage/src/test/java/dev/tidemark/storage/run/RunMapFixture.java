@@ -184,6 +184,10 @@ final class RunMapFixture {
             QueryMemory.createUnlimited()));
   }
 
+  long sumTaskBytes() {
+    return evaluator.sumTaskBytes();
+  }
+
   RunRoot readRoot() {
     return createReader().readRoot();
   }
