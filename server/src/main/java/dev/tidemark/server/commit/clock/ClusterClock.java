@@ -4,6 +4,7 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,9 @@ import java.util.function.Supplier;
 /**
  * The time from which TIDs and commit times are taken. It runs on the monotonic clock, and steps
  * only to a time on which the wall clocks of a majority of the voters agree. It follows this
- * server's wall clock while that stays within {@link #TOLERANCE_MICROS} of it.
+ * server's wall clock while that stays within {@link #TOLERANCE_MICROS} of it and close to another
+ * voter's. A time that the other voters' readings all contradict is not exact, since a time daemon
+ * slews the monotonic clock together with the wall clock.
  *
  * <p>The primary learns the voters' wall clocks from their barriers. Its replies synchronize the
  * standbys, so a new primary already has the time. After a start of the whole cluster the time is
@@ -34,6 +37,9 @@ public final class ClusterClock {
 
   /** A reading that was in transit for longer would make its clock appear to be behind. */
   private static final long MAX_TRANSIT_MICROS = TOLERANCE_MICROS / 2;
+
+  /** Below the tolerance, so that a drifting wall clock leaves a time that voters still confirm. */
+  private static final long MAX_FOLLOWED_DIFFERENCE_MICROS = TOLERANCE_MICROS / 2;
 
   /** Servers send a barrier at least every second. */
   private static final long READING_LIFETIME_MICROS = TimeUnit.SECONDS.toMicros(3);
@@ -90,20 +96,46 @@ public final class ClusterClock {
     long uptimeMicros = getUptimeMicros();
     long wallMicros = getWallMicros();
     long wallOffsetMicros = wallMicros - uptimeMicros;
-    if ((known && isWithinTolerance(wallOffsetMicros, offsetMicros))
-        || isStandaloneStepDue(uptimeMicros)) {
+    if (isStandaloneStepDue(uptimeMicros)) {
       known = true;
       offsetMicros = wallOffsetMicros;
-      lastAgreementMicros = uptimeMicros;
-      return CommitTime.createExact(wallMicros);
     }
     if (!known) {
       return CommitTime.UNKNOWN;
     }
-    long micros = uptimeMicros + offsetMicros;
+    List<Long> offsets = listVoterOffsets(uptimeMicros);
+    if (isWithinTolerance(wallOffsetMicros, offsetMicros)) {
+      lastAgreementMicros = uptimeMicros;
+      if (voterIds.get().size() == 1 || hasCloseOffset(offsets, wallOffsetMicros)) {
+        offsetMicros = wallOffsetMicros;
+        return CommitTime.createExact(wallMicros);
+      }
+      if (offsets.isEmpty()) {
+        return CommitTime.createExact(wallMicros);
+      }
+    }
+    if (countAgreeing(offsets, offsetMicros) > 0) {
+      return CommitTime.createExact(uptimeMicros + offsetMicros);
+    }
     // Without a second wall clock, a suspended machine and a wrong wall clock look the same.
-    boolean confirmed = countAgreeing(listVoterOffsets(uptimeMicros), offsetMicros) > 0;
-    return confirmed ? CommitTime.createExact(micros) : new CommitTime(micros, wallMicros);
+    offsets.add(wallOffsetMicros);
+    return createDisputedTime(uptimeMicros, offsets);
+  }
+
+  /**
+   * Returns the cluster's time and the farthest of {@code wallOffsets}. The time is unknown if they
+   * contradict it in both directions, since two values then cannot bound it.
+   */
+  private CommitTime createDisputedTime(long uptimeMicros, List<Long> wallOffsets) {
+    long minOffsetMicros = Collections.min(wallOffsets);
+    long maxOffsetMicros = Collections.max(wallOffsets);
+    boolean hasEarlier = minOffsetMicros < offsetMicros - TOLERANCE_MICROS;
+    boolean hasLater = maxOffsetMicros > offsetMicros + TOLERANCE_MICROS;
+    return hasEarlier && hasLater
+        ? CommitTime.UNKNOWN
+        : new CommitTime(
+            uptimeMicros + offsetMicros,
+            uptimeMicros + (hasEarlier ? minOffsetMicros : maxOffsetMicros));
   }
 
   /**
@@ -174,6 +206,11 @@ public final class ClusterClock {
       }
     }
     return offsets;
+  }
+
+  private static boolean hasCloseOffset(List<Long> offsets, long referenceMicros) {
+    return offsets.stream()
+        .anyMatch(offset -> Math.abs(offset - referenceMicros) <= MAX_FOLLOWED_DIFFERENCE_MICROS);
   }
 
   private static long countAgreeing(List<Long> offsets, long referenceMicros) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,10 +19,10 @@ class ClusterClockTest {
   private static final long YEAR_MICROS = 365 * 24 * HOUR_MICROS;
 
   private final long[] wallErrorMicros = new long[4];
+  private final long[] monotonicErrorMicros = new long[4];
   private List<Integer> voterIds = List.of(0, 1, 2);
   private long elapsedMicros;
-  private final List<ClusterClock> clocks =
-      IntStream.range(0, 4).mapToObj(this::createClock).toList();
+  private List<ClusterClock> clocks = IntStream.range(0, 4).mapToObj(this::createClock).toList();
 
   @ParameterizedTest
   @ValueSource(longs = {YEAR_MICROS, -HOUR_MICROS, 2_000_000, -2_000_000})
@@ -82,6 +84,52 @@ class ClusterClockTest {
     }
   }
 
+  /** Generates drifts and steps of one voter's clocks, while a second voter is down or running. */
+  @Test
+  void recordedTimesBoundTheTrueTimeWhileOneVoterHasWrongClocks() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Arrays.fill(wallErrorMicros, 0);
+      Arrays.fill(monotonicErrorMicros, 0);
+      clocks = IntStream.range(0, 4).mapToObj(this::createClock).toList();
+      exchangeBarriers(0, 1, 2, 1, 2);
+      int faultyId = random.nextInt(2);
+      int[] senderIds = random.nextInt(4) == 0 ? new int[] {1, 2} : new int[] {1};
+      long driftMicros = random.nextLong(-83_000, 83_000);
+      boolean slewsMonotonicClock = random.nextBoolean();
+      for (int second = 0; second < 300; second++) {
+        advanceTime(Duration.ofSeconds(1));
+        wallErrorMicros[faultyId] += driftMicros;
+        monotonicErrorMicros[faultyId] += slewsMonotonicClock ? driftMicros : 0;
+        if (random.nextInt(200) == 0) {
+          wallErrorMicros[faultyId] += random.nextLong(-HOUR_MICROS, HOUR_MICROS);
+        }
+        exchangeBarriers(0, senderIds);
+        CommitTime time = clocks.getFirst().readCommitTime();
+        if (time.isKnown() || senderIds.length == 2) {
+          assertThat(getTrueMicros())
+              .as("the true time in second %s of seed %s", second, seed)
+              .isBetween(
+                  time.getEarliestMicros() - ClusterClock.TOLERANCE_MICROS,
+                  time.getLatestMicros() + ClusterClock.TOLERANCE_MICROS);
+        }
+      }
+    }
+  }
+
+  @Test
+  void timeStaysExactWhileThePrimarysWallClockDriftsWithOneVoterDown() {
+    exchangeBarriers(0, 1, 2, 1, 2);
+    for (int second = 0; second < 1000; second++) {
+      advanceTime(Duration.ofSeconds(1));
+      wallErrorMicros[0] -= 80_000;
+      exchangeBarriers(0, 1);
+      CommitTime time = clocks.getFirst().readCommitTime();
+      assertThat(time.isDisputed()).isFalse();
+      assertThat(getTrueMicros() - time.micros()).isBetween(0L, ClusterClock.TOLERANCE_MICROS);
+    }
+  }
+
   @Test
   void ignoresReadingsThatWaitedForAPausedPrimary() {
     exchangeBarriers(0, 1, 2);
@@ -127,7 +175,7 @@ class ClusterClockTest {
   private ClusterClock createClock(int memberId) {
     return new ClusterClock(
         () -> Tids.toInstant(getTrueMicros() + wallErrorMicros[memberId]),
-        this::getNanos,
+        () -> getNanos() + 1000 * monotonicErrorMicros[memberId],
         memberId,
         () -> voterIds);
   }
@@ -137,7 +185,8 @@ class ClusterClockTest {
     for (int senderId : senderIds) {
       ClusterClock sender = clocks.get(senderId);
       primary.recordReading(senderId, sender.getWallMicros(), sender.getClusterMicros());
-      sender.adoptPrimaryTime(primary.getClusterMicros(), getNanos());
+      sender.adoptPrimaryTime(
+          primary.getClusterMicros(), getNanos() + 1000 * monotonicErrorMicros[senderId]);
     }
   }
 
