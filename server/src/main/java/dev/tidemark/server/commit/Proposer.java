@@ -125,6 +125,7 @@ final class Proposer {
         new ProposalQueue<>(
             term,
             context.environment().memberId(),
+            memberId -> log.listVoterIds().contains(memberId),
             scheduler,
             context.counters().admission,
             (commit, refusal) -> commit.completion().onShed(refusal));

@@ -4,6 +4,7 @@ import dev.tidemark.protocol.Message.ApplyProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The slowest of the <em>pacing</em> members decides. A member that is silent, does not serve or
  * has fallen behind the majority is not waited for, but is left a fifth of its time to catch up. A
- * member that is much slower than the majority is ignored (journal/commit-admission.md).
+ * member that is much slower than the majority is ignored (journal/commit-admission.md). Only
+ * voters form the majority, so that any number of slow read replicas cannot set the pace.
  */
 final class ApplyWindow {
   private static final double INITIAL_NANOS_PER_WORK = 1000;
@@ -73,6 +75,7 @@ final class ApplyWindow {
     boolean tracked;
 
     boolean serving = true;
+    boolean voter = true;
 
     /** Set from when it stops pacing until it has caught up, so that it brings no backlog. */
     boolean catchingUp;
@@ -116,6 +119,7 @@ final class ApplyWindow {
       tracked = entryCount > applied.sequence;
       busyNanos = report.busyNanos();
       serving = report.serving();
+      voter = id == primaryId || isVoter.test(id);
       reportNanos = nowNanos;
       catchingUp &= isBehindMajority(MAX_LAG_TO_REJOIN_NANOS, nowNanos);
     }
@@ -196,6 +200,7 @@ final class ApplyWindow {
 
   private final long term;
   private final int primaryId;
+  private final IntPredicate isVoter;
   private final List<Member> members = new ArrayList<>();
   private LoggedEntry oldestEntry = new LoggedEntry(-1, 0, 0, 0, 0);
   private LoggedEntry majorityEntry = oldestEntry;
@@ -208,9 +213,10 @@ final class ApplyWindow {
   /** Until when the members that catch up are busy with new work or entitled to a pause. */
   private long catchUpEndNanos;
 
-  ApplyWindow(long term, int primaryId, long nowNanos) {
+  ApplyWindow(long term, int primaryId, IntPredicate isVoter, long nowNanos) {
     this.term = term;
     this.primaryId = primaryId;
+    this.isVoter = isVoter;
     this.catchUpEndNanos = nowNanos;
     Member primary = new Member(primaryId, nowNanos);
     members.add(primary);
@@ -260,7 +266,7 @@ final class ApplyWindow {
     return newestEntry.totalWork + openWork;
   }
 
-  /** Returns the part of {@link #getTotalWork} that a majority of the members has applied. */
+  /** Returns the part of {@link #getTotalWork} that a majority of the voters has applied. */
   long getAppliedWork() {
     return majorityEntry.totalWork;
   }
@@ -287,7 +293,7 @@ final class ApplyWindow {
     return lagNanos;
   }
 
-  /** Returns the time that a majority of the members needs for {@code work}. */
+  /** Returns the time that a majority of the voters needs for {@code work}. */
   long estimateNanos(long work) {
     return (long) (medianNanosPerWork * work);
   }
@@ -302,20 +308,23 @@ final class ApplyWindow {
     return members.getLast();
   }
 
-  /** Finds the best speed and the newest entry that more than half of the members reach. */
+  /** Finds the best speed and the newest entry that more than half of the voters reach. */
   private void updateMedians(long nowNanos) {
     medianNanosPerWork = Double.MAX_VALUE;
     long majorityIndex = 0;
     for (Member candidate : members) {
-      int asFastCount = 0;
+      int speedVotes = 0;
       int positionVotes = 0;
       for (Member other : members) {
-        asFastCount += other.nanosPerWork <= candidate.nanosPerWork ? 1 : 0;
+        if (!other.voter) {
+          continue;
+        }
+        speedVotes += other.nanosPerWork <= candidate.nanosPerWork ? 1 : -1;
         if (other.isResponsive(nowNanos)) {
           positionVotes += other.applied.index >= candidate.applied.index ? 1 : -1;
         }
       }
-      if (asFastCount > members.size() / 2) {
+      if (speedVotes > 0) {
         medianNanosPerWork = Math.min(medianNanosPerWork, candidate.nanosPerWork);
       }
       if (positionVotes > 0) {

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.Message.Refused;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
   public ProposalQueue(
       long term,
       int primaryId,
+      IntPredicate isVoter,
       Scheduler scheduler,
       AdmissionStatistics statistics,
       BiConsumer<T, Refused> onShed) {
@@ -103,7 +105,7 @@ public final class ProposalQueue<T extends ProposalQueue.Commit> {
     this.queue =
         new FairQueue<>(
             scheduler, serviceClock, statistics, () -> new Usage(scheduler.getNanos()), onShed);
-    this.window = new ApplyWindow(term, primaryId, nowNanos);
+    this.window = new ApplyWindow(term, primaryId, isVoter, nowNanos);
     this.statistics = statistics;
     this.logTimer = new LogTimer(statistics.replicationLatency, nowNanos);
     this.jobPacer = new JobPacer(JOB_TIME_SHARE, nowNanos);

@@ -102,8 +102,9 @@ class ProposalQueueTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final AdmissionStatistics statistics = new AdmissionStatistics();
   private final ProposalQueue<Commit> queue =
-      new ProposalQueue<>(TERM, 0, scheduler, statistics, (_, _) -> {});
-  private final List<Member> members = List.of(new Member(0), new Member(1), new Member(2));
+      new ProposalQueue<>(TERM, 0, memberId -> memberId < 3, scheduler, statistics, (_, _) -> {});
+  private final List<Member> members =
+      new ArrayList<>(List.of(new Member(0), new Member(1), new Member(2)));
   private final List<Writer> writers = new ArrayList<>();
   private long roundTripNanos = MILLISECOND;
   private long logNanosPerWork;
@@ -228,6 +229,19 @@ class ProposalQueueTest {
   @Test
   void oneSlowMemberDoesNotThrottleTheOthers() {
     members.get(2).nanosPerWork = 10_000;
+    Writer job = addJob(500);
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(job.savedWork).isGreaterThan(7_500_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 6})
+  void slowReadReplicasDoNotThrottleTheVoters(int replicaCount) {
+    for (int index = 0; index < replicaCount; index++) {
+      members.add(new Member(members.size()));
+      members.getLast().nanosPerWork = 10_000;
+    }
     Writer job = addJob(500);
     measureFor(Duration.ofSeconds(10));
 
