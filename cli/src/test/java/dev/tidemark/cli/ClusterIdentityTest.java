@@ -14,6 +14,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkClientBuilder;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.config.Settings;
@@ -134,6 +135,21 @@ class ClusterIdentityTest {
               .containsExactly(client.getLastTid());
         }
       }
+    }
+  }
+
+  @Test
+  void refusalAfterAnUnansweredSurveyNamesNoCluster() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        ControlClient control =
+            ControlClient.connect(
+                server.getAddress(),
+                null,
+                ClusterIdentity.NO_CLUSTER_ID,
+                null,
+                Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> ServerStatus.fetch(control))
+          .hasMessageContaining("No server reported its cluster in time");
     }
   }
 

@@ -11,6 +11,9 @@ import java.util.UUID;
  * @param ancestors oldest first; empty for a cluster that began empty
  */
 public record ClusterIdentity(UUID databaseId, UUID clusterId, List<Ancestor> ancestors) {
+  /** Matches no cluster, so only a server that has no data yet accepts it. */
+  public static final UUID NO_CLUSTER_ID = new UUID(0, 0);
+
   /**
    * A cluster from whose data the next one was made.
    *

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a command's control connections to one cluster, by a new client's rule. Thread-safe. */
 final class ClusterChooser {
-  /** Matches no cluster, so only a server that has no data yet accepts it. */
-  private static final UUID NO_CLUSTER_ID = new UUID(0, 0);
-
   private @Nullable Identity chosen;
   private volatile long surveyCount;
 
@@ -27,7 +24,7 @@ final class ClusterChooser {
     if (server != null) {
       return server.cluster().clusterId();
     }
-    return options.getServers().size() == 1 ? null : NO_CLUSTER_ID;
+    return options.getServers().size() == 1 ? null : ClusterIdentity.NO_CLUSTER_ID;
   }
 
   /** Returns the answer of one server of the chosen cluster, or null if no server answers. */

@@ -291,6 +291,8 @@ public final class SessionGroup {
         session = new ControlSession(connection, context, SessionGroup.this);
       } else if (ClusterFork.isPending(log, state)) {
         refuse("A recovery has moved the server to cluster " + log.findClusterId());
+      } else if (expectedClusterId.equals(ClusterIdentity.NO_CLUSTER_ID)) {
+        refuse("No server reported its cluster in time; repeat the command");
       } else if (!expectedClusterId.equals(cluster.clusterId())) {
         refuse(
             "The server belongs to %s, not to cluster %s"
