@@ -13,6 +13,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Undo](undo.md)
 - [Checking every load at 800,000 loads a second](checker.md)
 - [Cluster identity](cluster-identity.md)
+- [The identity of a cache directory](cache-identity.md)
 - [Recovery in place](recovery-in-place.md)
 - [Sites and replica lag](sites.md)
 - [Keeping OIDs within a restore's margin](oid-margin.md)
@@ -73,6 +74,9 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Word rules](word-rules.md)
 - [Unknown fields: refusing instead of guessing](unknown-fields.md)
 - [Migrating data that lacks its types](type-migration.md)
+- [When a declaration matches a stored index](declaration-matching.md)
+- [Search keys beside the words](search-keys.md)
+- [Correcting old values in a subscription's target](subscription-corrections.md)
 
 ## Storage
 
@@ -87,6 +91,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Deleted files, and a page cache that lies](lost-files.md)
 - [Telling a damaged last log record from a torn write](torn-writes.md)
 - [Periods of slow commits](disk-stalls.md)
+- [A full disk recovers, and history yields last](full-disk-recovery.md)
 
 ## Replication
 
@@ -113,6 +118,9 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [ZODB reads from shared memory](zodb-shared-memory.md)
 - [Blobs, undo, pack and copies for ZODB](zodb-features.md)
 - [ZODB under forks, signals and restarts](zodb-failures.md)
+- [A generic test of ZODB's history reads](zodb-history-reads.md)
+- [What a backup's success proves](backup-evidence.md)
+- [Access: unknown means refuse](access-unknown-means-refuse.md)
 
 ## Measurements
 
@@ -132,6 +140,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Measuring flow control](flow-control-measurements.md)
 - [Each feature on a small and a large input](feature-times.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
+- [Where the main job's time goes](time-table.md)
+- [What the fixes of 0.5 cost](cost-of-fixes-0.5.md)
 
 ## Testing and the build
 
