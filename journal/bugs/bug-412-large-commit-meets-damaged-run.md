@@ -44,7 +44,7 @@ With 241 objects of a word index damaged in both copies, `index rebuild` made th
 **Not adopted.** It does not cover bulk loads, which have the second shape. And it needs up to 102 MiB outside the pool for every such commit, which can end a server with
 `-Xmx256m` without any fault. The spill file would avoid that, but a vote would then wait on a full disk instead of being refused.
 
-## What no design can remove
+## What no design can remove once a commit is acknowledged
 
 Let commit C be acknowledged. Its result depends on a stored object B, a block here or a leaf in bug 9, and it decides the OIDs of later objects. Suppose that every server
 crashes before its store has C on the device, and that every copy of B is then found damaged.
@@ -58,3 +58,5 @@ crashes before its store has C on the device, and that every copy of B is then f
 So a server may continue only as a new cluster, with the loss accepted, which is what `member recover` does. Avoiding this takes a log of results, or a sync of the store before each
 acknowledgment. The proof does not cover a C that no server has ever applied. Skipping that one safely needs a durable statement from every member that its present process received C and
 failed, and so does not work while a member is down. That protocol is not built.
+
+A model's independent review found that this proof does not cover the reported case, in which the damage precedes the vote. That case stays open.
