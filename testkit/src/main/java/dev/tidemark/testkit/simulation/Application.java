@@ -408,7 +408,7 @@ final class Application extends Workload {
               && String.valueOf(failure.getMessage())
                   .matches(".*(but this client uses|belongs to database).*") ->
           // Another database has taken the only address, so an operator restarts the client.
-          host.restartWithEmptyCache(random.nextDurationNanos(1, 500));
+          host.restartAfterRefusal(random.nextDurationNanos(1, 500));
       case RefusedException refused when refused.getCode() == ErrorCode.DANGLING_REFERENCE -> {}
       case UnavailableException _ -> simulator.count(Coverage.UNAVAILABLE);
       case CommitOutcomeUnknownException _ -> simulator.count(Coverage.OUTCOME_UNKNOWN);
@@ -418,7 +418,7 @@ final class Application extends Workload {
       case HistoryDivergedException _ when cluster.hasHistoryChanged() -> {
         simulator.count(Coverage.HISTORY_DIVERGED);
         if (!String.valueOf(failure.getMessage()).contains("restored")) {
-          host.restartWithEmptyCache(random.nextDurationNanos(1, 500));
+          host.restartAfterRefusal(random.nextDurationNanos(1, 500));
         }
       }
       case TidemarkException _ when isExplainedRefusal(String.valueOf(failure.getMessage())) -> {}

@@ -99,9 +99,12 @@ final class SimulatedClient {
     restart(delayNanos, /* keepsCache= */ true);
   }
 
-  /** An operator accepts another history by deleting the cache directory. */
-  void restartWithEmptyCache(long delayNanos) {
-    restart(delayNanos, /* keepsCache= */ false);
+  /**
+   * An operator deletes the cache directory only after a rollback or for another database, so any
+   * other lasting refusal keeps the run from finishing.
+   */
+  void restartAfterRefusal(long delayNanos) {
+    restart(delayNanos, /* keepsCache= */ !cluster.requiresEmptyCaches());
   }
 
   private void restart(long delayNanos, boolean keepsCache) {

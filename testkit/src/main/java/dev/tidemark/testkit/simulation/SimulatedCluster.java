@@ -49,6 +49,7 @@ final class SimulatedCluster {
   private SimulatedServer.@Nullable Backup backup;
   private TrueHistory history;
   private boolean historyChanged;
+  private boolean emptyCachesRequired;
 
   SimulatedCluster(Simulator simulator) {
     this(simulator, UnaryOperator.identity());
@@ -128,6 +129,11 @@ final class SimulatedCluster {
     return databaseId;
   }
 
+  /** Returns whether the history was replaced by one that no client with a cache may follow. */
+  boolean requiresEmptyCaches() {
+    return emptyCachesRequired;
+  }
+
   boolean hasHistoryChanged() {
     return historyChanged;
   }
@@ -187,11 +193,13 @@ final class SimulatedCluster {
     }
     SimulatedServer.Backup source = backup;
     if (standalone && (source == null || simulator.random.isHit(0.1))) {
+      emptyCachesRequired = true;
       forkHistory("another database", TrueHistory.UNRELATED, 0);
       databaseId = createId();
       clusterId = databaseId;
       installFounders(StoredState.createEmpty(simulator, databaseId));
     } else if (standalone && source != null && simulator.random.isHit(0.7)) {
+      emptyCachesRequired = true;
       forkHistory("a rollback", source.state().getLastTid(), 0);
       server.getDisk().restoreImage(source.image());
       // With its marker, the server would refuse to start.
