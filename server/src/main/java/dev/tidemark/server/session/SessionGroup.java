@@ -251,8 +251,10 @@ public final class SessionGroup {
       if (session == null || (session instanceof ClientSession client && !client.isWelcomed())) {
         return AccessLevel.HANDSHAKE;
       }
+      // 'status' also asks for the clients, and expects a refusal of its role, not a closed link.
       return message instanceof Message.AdminRequest request
-              && request.command().equals(ServerStatus.COMMAND)
+              && (request.command().equals(ServerStatus.COMMAND)
+                  || request.command().equals(ServerStatus.CLIENTS_COMMAND))
           ? AccessLevel.STATUS
           : AccessLevel.DATA;
     }
