@@ -96,12 +96,14 @@ final class MarkerDeposit {
             .filter(peer -> !repliedIds.contains(peer.id()))
             .filter(peer -> !context.getNetwork().hasConnectionFailed(peer.id()))
             .toList();
-    if (!silentPeers.isEmpty() && context.getNanos() - deadlineNanos < 0) {
+    List<Integer> usableIds = listUsableHolderIds();
+    // In a shutdown of the whole cluster, a stalled voter's own notice makes the deposit needless.
+    boolean awaitsStalledVoter = usableIds.size() < holderIds.size() && needsDeposit(usableIds);
+    if ((!silentPeers.isEmpty() || awaitsStalledVoter) && context.getNanos() - deadlineNanos < 0) {
       silentPeers.forEach(this::sendNotice);
       context.schedule(() -> checkReplies(silentPeers, deadlineNanos, onReady), POLL_NANOS);
       return;
     }
-    List<Integer> usableIds = listUsableHolderIds();
     if (context.getLog().isMarkedVerified() && needsDeposit(usableIds)) {
       context.getLog().depositMarker(usableIds.getFirst(), token);
       thread.halt();

@@ -77,6 +77,21 @@ class MarkerDepositTest {
   }
 
   @Test
+  void majorityElectsAfterAJointStopThatReachedAStalledVoterLate() {
+    absent.setDiskFull(true);
+    var shutdown = depositor.getLog().prepareShutdown();
+    runtime.runFor(Duration.ofMillis(100));
+    cluster.shutDown(absent, holder);
+    runtime.waitUntil("the depositor's log may close", shutdown::isDone);
+    cluster.stop(depositor);
+    absent.setDiskFull(false);
+
+    List.of(absent, depositor).forEach(node -> node.start(false));
+
+    cluster.commit();
+  }
+
+  @Test
   void holderThatLacksSpaceServesIfNoOtherVoterRuns() throws IOException {
     holder.setDiskFull(true);
     depositMarker();
