@@ -224,6 +224,23 @@ final class RangeTable implements AutoCloseable {
     }
   }
 
+  /** Adds to {@code target} the entries whose home slots are in {@code [firstSlot, endSlot)}. */
+  void copyEntries(int firstSlot, int endSlot, RangeTable target) {
+    int slot = firstSlot;
+    for (int count = 0; count < slotCount; count++, slot = getNextSlot(slot)) {
+      IndexEntry entry = readSlot(slot);
+      if (entry == null && firstSlot + count >= endSlot) {
+        return;
+      }
+      if (entry != null) {
+        int homeSlot = getHomeSlot(entry.oid());
+        if (homeSlot >= firstSlot && homeSlot < endSlot) {
+          target.put(entry);
+        }
+      }
+    }
+  }
+
   @Override
   public void close() {
     slots.close();
@@ -257,7 +274,7 @@ final class RangeTable implements AutoCloseable {
     return toSlot >= fromSlot ? toSlot - fromSlot : toSlot - fromSlot + slotCount;
   }
 
-  private int getHomeSlot(long oid) {
+  int getHomeSlot(long oid) {
     return (int) (((Hashing.mixBits(oid) >>> 32) * slotCount) >>> 32);
   }
 

@@ -213,12 +213,10 @@ final class RecordStore implements AutoCloseable {
 
   /** Removes the entry if {@code newLocation} is {@link RecordLog#NO_ADDRESS}. */
   private void moveEntry(IndexEntry entry, long newLocation) {
-    RangeTable table = index.getTable();
-    int slot = table.findSlot(entry.oid(), entry.startTid());
     if (newLocation != RecordLog.NO_ADDRESS) {
-      table.replace(slot, entry.withLocation(newLocation));
+      index.replaceEntry(entry.withLocation(newLocation));
     } else {
-      table.remove(slot);
+      index.removeEntry(entry);
       evictionCount += entry.isOpen() ? 1 : 0;
     }
   }
