@@ -7,24 +7,26 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index page of the entries of patch chains, in a hash table off the heap. Few objects have a
- * chain at a time, but they are spread over all OIDs, so an array would become resident as a whole.
- * The monitor guards the table, which grows and shrinks with its entries.
+ * An index page of the entries of patch chains, in a {@link ChainTable}. Few objects have a chain
+ * at a time, but they are spread over all OIDs, so an array would become resident as a whole.
  *
- * <pre>
- * bucket: slot:32 bits  segmentId:32 bits (0 if the bucket is empty)  baseAddress:64 bits
- * </pre>
+ * <p>The table grows and shrinks with its entries. Each change then migrates one range of hashes to
+ * the new table, so that no holder of the monitor, which apply needs, visits a whole table.
  */
 final class ChainPage extends IndexPage {
   private static final int MIN_BUCKET_COUNT = 256;
 
-  /**
-   * Odd, so that the hash is a permutation of the slots, and the largest table has no collision.
-   */
-  private static final int HASH_MULTIPLIER = 81_007;
+  /** So a table gains at most one entry for this many buckets while it is migrated. */
+  private static final int MIGRATED_BUCKETS_PER_CHANGE = 64;
 
-  private @Nullable MemorySegment buckets;
-  private int bucketCount;
+  private static final int VISITED_BUCKETS_PER_LOCK = 2048;
+
+  private @Nullable ChainTable table;
+
+  /** During a resize, the entries whose hashes are at least {@link #migratedEndHash}. */
+  private @Nullable ChainTable previousTable;
+
+  private int migratedEndHash = SLOT_COUNT;
   private int usedCount;
 
   ChainPage(State state, IndexFiles files, Arena arena) {
@@ -33,26 +35,28 @@ final class ChainPage extends IndexPage {
 
   @Override
   synchronized void loadPage() {
-    var _ = getBuckets();
+    var _ = getTable();
   }
 
-  private MemorySegment getBuckets() {
-    MemorySegment loaded = buckets;
-    return loaded != null ? loaded : loadBuckets();
+  private ChainTable getTable() {
+    ChainTable loaded = table;
+    return loaded != null ? loaded : loadTable();
   }
 
-  private MemorySegment loadBuckets() {
+  private ChainTable loadTable() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment entries = readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, false, arena));
       int entryCount = getStoredState().entryCount();
-      MemorySegment table = allocateBuckets(computeBucketCount(entryCount));
+      ChainTable loaded = new ChainTable(computeBucketCount(entryCount));
       for (int slot = 0; slot < SLOT_COUNT && usedCount < entryCount; slot++) {
-        long segmentId = entries.getAtIndex(WORD, 2L * slot);
+        int segmentId = (int) entries.getAtIndex(WORD, 2L * slot);
         if (segmentId != 0) {
-          writeBucket(table, slot, segmentId, entries.getAtIndex(WORD, 2L * slot + 1));
+          loaded.putEntry(slot, segmentId, entries.getAtIndex(WORD, 2L * slot + 1));
+          usedCount++;
         }
       }
-      return table;
+      table = loaded;
+      return loaded;
     }
   }
 
@@ -63,124 +67,94 @@ final class ChainPage extends IndexPage {
     return Math.clamp(2L * Integer.highestOneBit(entryCount * 4 / 3), MIN_BUCKET_COUNT, SLOT_COUNT);
   }
 
-  private MemorySegment allocateBuckets(int newBucketCount) {
-    MemorySegment table = Libc.mapMemory((long) newBucketCount * ENTRY_BYTES, false);
-    buckets = table;
-    bucketCount = newBucketCount;
-    usedCount = 0;
-    return table;
+  private ChainTable selectTable(int slot) {
+    return previousTable != null && ChainTable.computeHash(slot) >= migratedEndHash
+        ? previousTable
+        : getTable();
   }
 
   @Override
   synchronized long getTidWord(long key) {
-    MemorySegment table = getBuckets();
-    return (int) getKeyWord(table, findBucket(table, getSlot(key)));
+    return selectTable(getSlot(key)).getSegmentId(getSlot(key));
   }
 
   @Override
   synchronized long getAddress(long key) {
-    MemorySegment table = getBuckets();
-    return table.getAtIndex(WORD, 2L * findBucket(table, getSlot(key)) + 1);
+    return selectTable(getSlot(key)).getBaseAddress(getSlot(key));
   }
 
   @Override
   synchronized void storeEntry(long key, long segmentId, long baseAddress) {
-    MemorySegment table = getBuckets();
-    if (segmentId != 0) {
-      writeBucket(table, getSlot(key), segmentId, baseAddress);
-    } else {
-      removeBucket(table, findBucket(table, getSlot(key)));
-    }
-    int fittingCount = computeBucketCount(usedCount);
-    if (fittingCount > bucketCount || fittingCount < bucketCount / 2) {
-      resizeTable(table, fittingCount);
-    }
-  }
-
-  /** Passes the slots whose chains start in a segment that {@code filter} accepts, in any order. */
-  synchronized void visitSlots(IntPredicate filter, IntConsumer visitor) {
-    MemorySegment table = getBuckets();
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      long keyWord = getKeyWord(table, bucket);
-      if (keyWord != 0 && filter.test((int) keyWord)) {
-        visitor.accept((int) (keyWord >>> Integer.SIZE));
-      }
-    }
-  }
-
-  /** Returns the bucket of {@code slot}, or the empty one that it would get. */
-  private int findBucket(MemorySegment table, int slot) {
-    int bucket = computeHomeBucket(slot);
-    while (getKeyWord(table, bucket) != 0 && getKeyWord(table, bucket) >>> Integer.SIZE != slot) {
-      bucket = (bucket + 1) & (bucketCount - 1);
-    }
-    return bucket;
-  }
-
-  private int computeHomeBucket(int slot) {
-    return getSlot((long) slot * HASH_MULTIPLIER)
-        >>> (SLOT_BITS - Integer.numberOfTrailingZeros(bucketCount));
-  }
-
-  private void writeBucket(MemorySegment table, int slot, long segmentId, long baseAddress) {
-    int bucket = findBucket(table, slot);
-    usedCount += getKeyWord(table, bucket) == 0 ? 1 : 0;
-    table.setAtIndex(WORD, 2L * bucket, (long) slot << Integer.SIZE | segmentId);
-    table.setAtIndex(WORD, 2L * bucket + 1, baseAddress);
-  }
-
-  /** Moves back the following entries whose probes pass the emptied bucket. */
-  private void removeBucket(MemorySegment table, int bucket) {
-    if (getKeyWord(table, bucket) == 0) {
+    int slot = getSlot(key);
+    ChainTable selected = selectTable(slot);
+    usedCount += Long.signum(segmentId) - Integer.signum(selected.getSegmentId(slot));
+    selected.putEntry(slot, (int) segmentId, baseAddress);
+    if (previousTable != null) {
+      migrateEntries(previousTable);
       return;
     }
-    int mask = bucketCount - 1;
-    int emptyBucket = bucket;
-    for (int next = (bucket + 1) & mask;
-        bucketCount < SLOT_COUNT && getKeyWord(table, next) != 0;
-        next = (next + 1) & mask) {
-      int home = computeHomeBucket((int) (getKeyWord(table, next) >>> Integer.SIZE));
-      if (((next - home) & mask) >= ((next - emptyBucket) & mask)) {
-        MemorySegment.copy(
-            table, (long) next * ENTRY_BYTES, table, (long) emptyBucket * ENTRY_BYTES, ENTRY_BYTES);
-        emptyBucket = next;
-      }
+    int fittingCount = computeBucketCount(usedCount);
+    if (fittingCount > selected.bucketCount || fittingCount < selected.bucketCount / 2) {
+      table = new ChainTable(fittingCount);
+      previousTable = selected;
+      migratedEndHash = 0;
     }
-    table.asSlice((long) emptyBucket * ENTRY_BYTES, ENTRY_BYTES).fill((byte) 0);
-    usedCount--;
   }
 
-  private void resizeTable(MemorySegment oldTable, int newBucketCount) {
-    int oldBucketCount = bucketCount;
-    MemorySegment table = allocateBuckets(newBucketCount);
-    for (int bucket = 0; bucket < oldBucketCount; bucket++) {
-      long keyWord = getKeyWord(oldTable, bucket);
-      if (keyWord != 0) {
-        writeBucket(
-            table,
-            (int) (keyWord >>> Integer.SIZE),
-            keyWord & 0xffff_ffffL,
-            oldTable.getAtIndex(WORD, 2L * bucket + 1));
-      }
+  /** Copies the next entries. Their old copies remain in {@code source}, where no lookup ends. */
+  private void migrateEntries(ChainTable source) {
+    int endHash = migratedEndHash + source.countHashes(MIGRATED_BUCKETS_PER_CHANGE);
+    source.visitEntries(migratedEndHash, endHash, getTable()::putEntry);
+    migratedEndHash = endHash;
+    if (endHash == SLOT_COUNT) {
+      previousTable = null;
+      source.close();
     }
-    Libc.unmapMemory(oldTable);
   }
 
-  private static long getKeyWord(MemorySegment table, int bucket) {
-    return table.getAtIndex(WORD, 2L * bucket);
+  /**
+   * Passes the slots whose chains count in a segment that {@code filter} accepts, in any order and
+   * each at most once. It includes every chain that does so throughout the call.
+   */
+  void visitSlots(IntPredicate filter, IntConsumer visitor) {
+    ChainTable.EntryVisitor entryVisitor =
+        (slot, segmentId, _) -> {
+          if (filter.test(segmentId)) {
+            visitor.accept(slot);
+          }
+        };
+    for (int firstHash = 0; firstHash < SLOT_COUNT; ) {
+      firstHash = visitHashRange(firstHash, entryVisitor);
+    }
+  }
+
+  /** Visits the entries of some hashes from {@code firstHash} on, and returns the end of those. */
+  private synchronized int visitHashRange(int firstHash, ChainTable.EntryVisitor visitor) {
+    int endHash =
+        Math.min(SLOT_COUNT, firstHash + getTable().countHashes(VISITED_BUCKETS_PER_LOCK));
+    getTable().visitEntries(firstHash, Math.min(endHash, migratedEndHash), visitor);
+    if (previousTable != null) {
+      previousTable.visitEntries(Math.max(firstHash, migratedEndHash), endHash, visitor);
+    }
+    return endHash;
   }
 
   @Override
   synchronized long estimateMemoryBytes() {
-    return buckets == null ? 0 : buckets.byteSize();
+    return (table == null ? 0 : table.getSizeBytes())
+        + (previousTable == null ? 0 : previousTable.getSizeBytes());
   }
 
   @Override
   synchronized void closePage() {
     super.closePage();
-    if (buckets != null) {
-      Libc.unmapMemory(buckets);
-      buckets = null;
+    if (table != null) {
+      table.close();
+      table = null;
+    }
+    if (previousTable != null) {
+      previousTable.close();
+      previousTable = null;
     }
   }
 }

@@ -5,16 +5,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a store's state durable, and deletes the files that the durable state no longer needs. */
 final class Checkpointer {
+  /** Reading this many changed index entries holds the write lock for about 0.1 ms. */
+  static final int MAX_LOCKED_UPDATE_COUNT = 1024;
+
+  /** Ends the passes without the lock if commits change entries as fast as a pass reads them. */
+  private static final int MAX_UNLOCKED_PASS_COUNT = 4;
+
   private final StoreState store;
 
   /** Guarded by the checkpoint lock. */
@@ -89,7 +97,11 @@ final class Checkpointer {
     }
   }
 
-  /** The store at one instant between two commits. */
+  /**
+   * The store at one instant between two commits.
+   *
+   * @param deltas for every page, the changes that {@link #collectDeltas} has left
+   */
   private record Snapshot(
       long lastTid,
       long historyBytes,
@@ -100,9 +112,13 @@ final class Checkpointer {
   /** Writes a checkpoint; with {@code seal}, one whose files will never change. */
   private void writeCheckpoint(boolean seal) {
     try {
-      Snapshot snapshot = takeSnapshot(seal);
+      Map<IndexPage, IndexPage.Delta> deltasByPage = collectDeltas();
+      Snapshot snapshot = takeSnapshot(seal, !deltasByPage.isEmpty());
       if (snapshot != null) {
-        writeSnapshot(snapshot);
+        snapshot.deltas().forEach(delta -> addDelta(deltasByPage, delta));
+        writeSnapshot(
+            snapshot,
+            snapshot.deltas().stream().map(delta -> deltasByPage.get(delta.page())).toList());
       }
     } catch (IOException e) {
       store.recordFailure(e);
@@ -113,8 +129,33 @@ final class Checkpointer {
     }
   }
 
+  /** Reads changed index entries beside commits, until few remain for {@link #takeSnapshot}. */
+  private Map<IndexPage, IndexPage.Delta> collectDeltas() {
+    Map<IndexPage, IndexPage.Delta> deltasByPage = new HashMap<>();
+    for (int passCount = 0;
+        passCount < MAX_UNLOCKED_PASS_COUNT
+            && store.index.getUnsavedUpdateCount() > MAX_LOCKED_UPDATE_COUNT;
+        passCount++) {
+      List<Supplier<IndexPage.Delta>> changes;
+      store.writeLock.lock();
+      try {
+        store.checkFailure();
+        changes = store.index.takeChanges();
+      } finally {
+        store.writeLock.unlock();
+      }
+      changes.forEach(change -> addDelta(deltasByPage, change.get()));
+    }
+    return deltasByPage;
+  }
+
+  private static void addDelta(
+      Map<IndexPage, IndexPage.Delta> deltasByPage, IndexPage.Delta delta) {
+    deltasByPage.merge(delta.page(), delta, (older, newer) -> newer.mergeWithOlder(older));
+  }
+
   /** Returns null if the last checkpoint is still up to date. */
-  private @Nullable Snapshot takeSnapshot(boolean seal) {
+  private @Nullable Snapshot takeSnapshot(boolean seal, boolean hasCollectedDeltas) {
     store.relocationLock.lock();
     store.writeLock.lock();
     try {
@@ -122,6 +163,7 @@ final class Checkpointer {
       if (seal) {
         store.writers.forEach(SegmentWriter::sealSegment);
       } else if (store.lastTid == manifest.lastTid()
+          && !hasCollectedDeltas
           && store.index.getUnsavedUpdateCount() == 0
           && store.historyFloorTid == manifest.historyFloorTid()
           && manifest.packedIds().keySet().containsAll(store.segments.getPackedIds().keySet())
@@ -144,12 +186,11 @@ final class Checkpointer {
     }
   }
 
-  private void writeSnapshot(Snapshot snapshot) throws IOException {
+  private void writeSnapshot(Snapshot snapshot, List<IndexPage.Delta> deltas) throws IOException {
     store.writers.forEach(SegmentWriter::flushBytes);
     snapshot.segments().forEach((segment, state) -> segment.syncBytes(state.sizeBytes()));
     List<IndexPage.State> pages =
-        IndexCheckpoint.writeCheckpoint(
-            store.indexFiles, snapshot.deltas(), store.settings.chunkBytes());
+        IndexCheckpoint.writeCheckpoint(store.indexFiles, deltas, store.settings.chunkBytes());
     long firstFileId = pages.stream().mapToLong(IndexPage.State::imageFileId).min().orElse(0);
     manifest =
         new Manifest(

@@ -41,9 +41,31 @@ sealed class IndexPage permits ChainPage {
   /**
    * The changes between two checkpoints.
    *
-   * @param updates slot, TID and address of each changed entry
+   * @param updates slot, TID and address of each changed entry, in ascending slot order
    */
-  record Delta(IndexPage page, int entryCount, LongArrayList updates) {}
+  record Delta(IndexPage page, int entryCount, LongArrayList updates) {
+    /** Returns this delta with the entries of {@code older} whose slots it lacks. */
+    Delta mergeWithOlder(Delta older) {
+      LongArrayList merged = new LongArrayList(older.updates.size() + updates.size());
+      int olderIndex = 0;
+      for (int index = 0; index < updates.size() || olderIndex < older.updates.size(); ) {
+        long slot = getSlotAt(index);
+        long olderSlot = older.getSlotAt(olderIndex);
+        if (slot <= olderSlot) {
+          merged.addElements(merged.size(), updates.elements(), index, 3);
+          index += 3;
+        } else {
+          merged.addElements(merged.size(), older.updates.elements(), olderIndex, 3);
+        }
+        olderIndex += olderSlot <= slot ? 3 : 0;
+      }
+      return new Delta(page, entryCount, merged);
+    }
+
+    private long getSlotAt(int index) {
+      return index < updates.size() ? updates.getLong(index) : SLOT_COUNT;
+    }
+  }
 
   final int number;
   private final IndexFiles files;
@@ -53,7 +75,7 @@ sealed class IndexPage permits ChainPage {
   private State storedState;
   private boolean closed;
   private int entryCount;
-  private final SlotSet changedSlots = new SlotSet();
+  private SlotSet changedSlots = new SlotSet();
 
   /**
    * Creates a page that is not loaded yet.
@@ -160,17 +182,24 @@ sealed class IndexPage permits ChainPage {
     return entryCount;
   }
 
-  /** Returns the entries that changed since the last call, each once. */
-  Delta takeDelta() {
-    LongArrayList updates = new LongArrayList(3 * changedSlots.getSlotCount());
-    changedSlots.visitSlots(
-        slot -> {
-          updates.add(slot);
-          updates.add(getTidWord(slot));
-          updates.add(getAddress(slot));
-        });
-    changedSlots.clearSlots();
-    return new Delta(this, entryCount, updates);
+  /**
+   * Removes the record of which entries have changed, in constant time. The result reads those
+   * entries, and needs no lock: one that changes meanwhile is also in the next call's result.
+   */
+  Supplier<Delta> takeChanges() {
+    SlotSet slots = changedSlots;
+    int takenEntryCount = entryCount;
+    changedSlots = new SlotSet();
+    return () -> {
+      LongArrayList updates = new LongArrayList(3 * slots.getSlotCount());
+      slots.visitSlots(
+          slot -> {
+            updates.add(slot);
+            updates.add(getTidWord(slot));
+            updates.add(getAddress(slot));
+          });
+      return new Delta(this, takenEntryCount, updates);
+    };
   }
 
   synchronized State getStoredState() {

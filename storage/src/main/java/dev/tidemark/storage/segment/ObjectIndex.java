@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,9 +211,14 @@ final class ObjectIndex {
     return pages.values();
   }
 
-  /** Returns every page's changes since the last call. */
-  List<IndexPage.Delta> takeDeltas() {
+  /** Calls {@link IndexPage#takeChanges} for every page. */
+  List<Supplier<IndexPage.Delta>> takeChanges() {
     unsavedUpdateCount = 0;
-    return pages.values().stream().map(IndexPage::takeDelta).toList();
+    return pages.values().stream().map(IndexPage::takeChanges).toList();
+  }
+
+  /** Returns every page's changes since they were last taken. */
+  List<IndexPage.Delta> takeDeltas() {
+    return takeChanges().stream().map(Supplier::get).toList();
   }
 }

@@ -58,11 +58,4 @@ final class SlotSet {
       }
     }
   }
-
-  /** Empties the set and releases its memory. */
-  void clearSlots() {
-    sortedSlots = IntArrays.EMPTY_ARRAY;
-    bitmap = null;
-    slotCount = 0;
-  }
 }
