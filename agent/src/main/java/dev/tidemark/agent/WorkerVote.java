@@ -5,6 +5,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Reservation;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.CommitId;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -39,6 +40,8 @@ final class WorkerVote implements AutoCloseable {
     try (Reservation consumed = reservation) {
       reservation = null;
       transaction = consumed == null ? snapshot.beginAfter(token) : consumed.begin();
+      InternalTransaction.fromTransaction(transaction)
+          .markAsRemoteAttempt(token == null ? 0 : token.tid());
       if (token != null) {
         snapshot.checkContinuation(token, transaction);
       }
@@ -49,7 +52,7 @@ final class WorkerVote implements AutoCloseable {
       voted = transaction;
       return commitId;
     } catch (ConflictException e) {
-      throw transaction != null && request.reservesAfterConflict() ? reserve(transaction, e) : e;
+      throw transaction == null ? e : extendConflict(transaction, e, request);
     } finally {
       if (voted == null && transaction != null) {
         transaction.close();
@@ -57,16 +60,22 @@ final class WorkerVote implements AutoCloseable {
     }
   }
 
-  /** Reserves the vote's objects, and adds those that changed before the grant to its conflict. */
-  private ConflictException reserve(Transaction conflicted, ConflictException conflict) {
-    Reservation granted = client.reserve(conflicted).orElse(null);
-    reservation = granted;
-    if (granted == null) {
+  /**
+   * Reserves the vote's objects if the request asks for it, unless the client has done so for a
+   * retry. Adds those that changed before either grant to the conflict.
+   */
+  private ConflictException extendConflict(
+      Transaction conflicted, ConflictException conflict, VoteRequest request) {
+    long[] changedOids = InternalTransaction.fromTransaction(conflicted).findRetryChangedOids();
+    if (changedOids == null && request.reservesAfterConflict()) {
+      reservation = client.reserve(conflicted).orElse(null);
+      changedOids = reservation == null ? null : reservation.getChangedOids();
+    }
+    if (changedOids == null) {
       return conflict;
     }
     long[] oids =
-        LongStream.concat(
-                LongStream.of(conflict.getOids()), LongStream.of(granted.getChangedOids()))
+        LongStream.concat(LongStream.of(conflict.getOids()), LongStream.of(changedOids))
             .distinct()
             .toArray();
     try (ReadTransaction current = client.beginRead()) {

@@ -33,6 +33,9 @@ public interface TidemarkClient extends AutoCloseable {
   /**
    * Begins a transaction at the watermark, without a round trip. Its snapshot includes this
    * client's saved commits and every commit saved more than one lease ago.
+   *
+   * <p>In a retry loop whose transaction has conflicted twice, it first waits for a {@link
+   * Reservation}, which the transaction's vote consumes and its end releases.
    */
   Transaction begin();
 

@@ -211,7 +211,10 @@ public final class TidemarkClientBuilder {
     return this;
   }
 
-  /** Sets whether {@code run} reserves contended objects before it retries. Default: true. */
+  /**
+   * Sets whether retries reserve contended objects first, with or without {@code run}. Default:
+   * true.
+   */
   public TidemarkClientBuilder reservations(boolean enabled) {
     reservations = enabled;
     return this;

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class BlockingClient implements TidemarkClient {
   private final Options options;
   private final Listeners listeners;
   private final TransactionMonitor monitor;
+  private final RetryDetector retryDetector;
   private final Runnable releaseResources;
   private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -69,22 +71,23 @@ public final class BlockingClient implements TidemarkClient {
     this.options = options;
     this.listeners = listeners;
     this.monitor = new TransactionMonitor(options.slowTransactionThreshold());
+    this.retryDetector = new RetryDetector(core);
     this.releaseResources = releaseResources;
   }
 
   @Override
   public BlockingTransaction begin() {
-    return openTransaction(core.chooseSnapshot());
+    return beginPlainAttempt(this::beginAtWatermark);
   }
 
   @Override
   public Transaction beginLatest() {
-    return openTransaction(core.chooseLatestSnapshot());
+    return beginPlainAttempt(() -> openTransaction(core.chooseLatestSnapshot()));
   }
 
   @Override
   public Transaction beginAtLeast(long tid) {
-    return openTransaction(core.chooseSnapshotAtLeast(tid));
+    return beginPlainAttempt(() -> openTransaction(core.chooseSnapshotAtLeast(tid)));
   }
 
   @Override
@@ -123,7 +126,7 @@ public final class BlockingClient implements TidemarkClient {
   @Override
   public <R extends @Nullable Object> R runIndependently(TransactionFunction<Transaction, R> body) {
     return new TransactionRunner(core, options.retryTimeout(), monitor)
-        .run(this::begin, body, options.reservations(), runningAttempt);
+        .run(this::beginAtWatermark, body, options.reservations(), runningAttempt);
   }
 
   @Override
@@ -138,10 +141,14 @@ public final class BlockingClient implements TidemarkClient {
   public Optional<Reservation> reserve(Transaction conflicted) {
     ReservationPlan plan = new ReservationPlan();
     try (var _ = InternalTransaction.fromTransaction(conflicted).enterCall()) {
-      plan.addAttempt(((BlockingTransaction) conflicted).snapshot, new long[0]);
+      BlockingTransaction transaction = (BlockingTransaction) conflicted;
+      plan.addAttempt(transaction.snapshot, new long[0]);
+      if (transaction.plainAttempt != null) {
+        transaction.plainAttempt.cancelSequence();
+      }
     }
     return options.reservations() && plan.getLockCount() > 0
-        ? Optional.of(new BlockingReservation(plan, this::begin))
+        ? Optional.of(new ReservedAttempt(plan, this::beginAfterReservation))
         : Optional.empty();
   }
 
@@ -308,6 +315,23 @@ public final class BlockingClient implements TidemarkClient {
         releaseResources.run();
       }
     }
+  }
+
+  private BlockingTransaction beginPlainAttempt(Supplier<BlockingTransaction> transactionFactory) {
+    return options.reservations()
+        ? new PlainAttempt(retryDetector).beginTransaction(transactionFactory)
+        : transactionFactory.get();
+  }
+
+  /** Its vote still ends a retry sequence, or consumes the reservation of one. */
+  private BlockingTransaction beginAfterReservation() {
+    BlockingTransaction transaction = beginAtWatermark();
+    transaction.plainAttempt = new PlainAttempt(retryDetector);
+    return transaction;
+  }
+
+  private BlockingTransaction beginAtWatermark() {
+    return openTransaction(core.chooseSnapshot());
   }
 
   private BlockingTransaction openTransaction(CompletableFuture<SnapshotPoint> point) {

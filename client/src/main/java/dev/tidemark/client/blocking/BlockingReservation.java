@@ -1,21 +1,17 @@
 package dev.tidemark.client.blocking;
 
-import dev.tidemark.client.Reservation;
 import dev.tidemark.client.commit.HeldReservation;
 import dev.tidemark.client.core.ReservationPlan;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import dev.tidemark.client.core.WritableSnapshot;
+import java.util.function.BooleanSupplier;
 
-/** Adds waiting to a {@link HeldReservation}. */
-final class BlockingReservation implements Reservation {
+/** Adds waiting to a {@link HeldReservation}. Thread-safe. */
+final class BlockingReservation {
   private final HeldReservation held;
-  private final Supplier<BlockingTransaction> transactionFactory;
   private final long[] changedOids;
-  private @Nullable BlockingTransaction attempt;
 
   /** Waits for the grant. */
-  BlockingReservation(ReservationPlan plan, Supplier<BlockingTransaction> transactionFactory) {
-    this.transactionFactory = transactionFactory;
+  BlockingReservation(ReservationPlan plan) {
     this.held = plan.startReservation();
     try {
       this.changedOids = Futures.await(held.getGrant()).changedOids();
@@ -25,29 +21,37 @@ final class BlockingReservation implements Reservation {
     }
   }
 
-  @Override
-  public long[] getChangedOids() {
+  long[] getChangedOids() {
     return changedOids.clone();
   }
 
-  @Override
-  public BlockingTransaction begin() {
-    BlockingTransaction transaction = transactionFactory.get();
-    transaction.snapshot.setReservationId(held.getId());
-    attempt = transaction;
-    return transaction;
+  /** Lets the vote of {@code attempt} consume it. Returns false if that vote has another. */
+  boolean tryAssignTo(WritableSnapshot attempt) {
+    if (attempt.hasReservation()) {
+      return false;
+    }
+    attempt.setReservationId(held.getId());
+    return true;
   }
 
-  @Override
-  public void close() {
-    if (attempt == null || !attempt.isSaved() || !attempt.snapshot.hasSubmittedVote()) {
-      held.end(false);
-      return;
-    }
+  /** See {@link HeldReservation#releaseAfter}. */
+  void releaseAfter(long delayNanos, BooleanSupplier condition) {
+    held.releaseAfter(delayNanos, condition);
+  }
+
+  boolean hasTimedOut() {
+    return held.hasTimedOut();
+  }
+
+  /** Stops the renewals, and releases the locks unless a vote has {@code consumed} them. */
+  void end(boolean consumed) {
     try {
-      held.end(true);
-    } catch (OutOfMemoryError _) {
-      // The commit is saved. The primary refuses the next renewal, which ends the renewals.
+      held.end(consumed);
+    } catch (OutOfMemoryError e) {
+      // The vote has succeeded. The primary refuses the next renewal, which ends the renewals.
+      if (!consumed) {
+        throw e;
+      }
     }
   }
 }

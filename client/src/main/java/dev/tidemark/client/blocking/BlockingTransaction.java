@@ -41,6 +41,10 @@ public final class BlockingTransaction extends BlockingReadTransaction
   private static final Logger LOG = LoggerFactory.getLogger(BlockingTransaction.class);
 
   final WritableSnapshot snapshot;
+
+  /** Null for an attempt of {@code run}, and if reservations are off. */
+  @Nullable PlainAttempt plainAttempt;
+
   private final List<Runnable> beforeCommitHooks = new ArrayList<>();
   private final List<LongConsumer> afterCommitHooks = new ArrayList<>();
   private final NamedVersions namedVersions = new NamedVersions();
@@ -291,6 +295,20 @@ public final class BlockingTransaction extends BlockingReadTransaction
   }
 
   @Override
+  public void markAsRemoteAttempt(long snapshotTid) {
+    if (plainAttempt != null) {
+      plainAttempt.markAsRemote(snapshotTid);
+    }
+  }
+
+  @Override
+  public long @Nullable [] findRetryChangedOids() {
+    BlockingReservation reservation =
+        plainAttempt == null ? null : plainAttempt.findRetryReservation();
+    return reservation == null ? null : reservation.getChangedOids();
+  }
+
+  @Override
   public void doom(Throwable cause) {
     if (doomCause == null) {
       doomCause = Objects.requireNonNull(cause);
@@ -336,9 +354,22 @@ public final class BlockingTransaction extends BlockingReadTransaction
   public void abort() {
     aborted = true;
     IllegalStateException overlap = callGuard.closeSnapshot(snapshot);
+    endImplicitReservation(false);
     logIfSlow(null);
     if (overlap != null) {
       throw overlap; // The other call may be a commit.
+    }
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    endImplicitReservation(false);
+  }
+
+  private void endImplicitReservation(boolean consumed) {
+    if (plainAttempt != null) {
+      plainAttempt.endReservation(consumed);
     }
   }
 
@@ -454,7 +485,12 @@ public final class BlockingTransaction extends BlockingReadTransaction
       if (doomCause != null) {
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
-      return awaitPhase(phase);
+      if (first && plainAttempt != null) {
+        plainAttempt.prepareVote(snapshot);
+      }
+      long tid = awaitPhase(phase);
+      endImplicitReservation(snapshot.hasSubmittedVote());
+      return tid;
     } catch (Throwable e) {
       commitFailure =
           e instanceof RuntimeException failure
@@ -476,8 +512,13 @@ public final class BlockingTransaction extends BlockingReadTransaction
       startNanos = isSent ? snapshot.getNanos() : 0;
       return Futures.awaitUninterruptibly(reply);
     } catch (ConflictException conflict) {
-      throw namedVersions.classifyConflict(
-          conflictNamer == null ? conflict : conflict.withNames(conflictNamer), core);
+      ConflictException classified =
+          namedVersions.classifyConflict(
+              conflictNamer == null ? conflict : conflict.withNames(conflictNamer), core);
+      if (plainAttempt != null) {
+        plainAttempt.recordConflict(snapshot, classified);
+      }
+      throw classified;
     } finally {
       if (isSent) {
         snapshot.counters.roundTripCount++;

@@ -29,6 +29,8 @@ public final class StaticInitializers {
       client.blocking.CallGuard
       client.blocking.ChunkUploader
       client.blocking.ListenerQueue
+      client.blocking.PlainAttempt
+      client.blocking.RetryDetector
       client.blocking.TransactionMonitor
       client.blocking.TransactionRunner
       client.blocking.UndoWriter

@@ -62,6 +62,9 @@ final class TransactionRunner {
   private @Nullable TidemarkException lastFailure;
   private long lastFailureNanos;
 
+  /** Whether {@link #lastAttempt} has failed, and no later one has started. */
+  private boolean isBetweenAttempts;
+
   TransactionRunner(ClientCore core, Duration retryTimeout, TransactionMonitor monitor) {
     this.core = core;
     this.monitor = monitor;
@@ -115,7 +118,7 @@ final class TransactionRunner {
     boolean reservable = reservations;
     while (true) {
       BlockingTransaction transaction = null;
-      BlockingReservation reservation = null;
+      ReservedAttempt reservation = null;
       long grantNanos = 0;
       try {
         if (reserve) {
@@ -170,6 +173,7 @@ final class TransactionRunner {
       snapshot.counters.addEarlierAttempt(lastAttempt.counters, lastFailureNanos);
     }
     lastAttempt = snapshot;
+    isBetweenAttempts = false;
   }
 
   private void logIfSlow() {
@@ -179,10 +183,9 @@ final class TransactionRunner {
   }
 
   /** Returns null after a permanent refusal: the commit may fit a heap that the plan exceeds. */
-  private @Nullable BlockingReservation tryReserve(
-      Supplier<BlockingTransaction> transactionFactory) {
+  private @Nullable ReservedAttempt tryReserve(Supplier<BlockingTransaction> transactionFactory) {
     try {
-      return new BlockingReservation(Objects.requireNonNull(plan), transactionFactory);
+      return new ReservedAttempt(Objects.requireNonNull(plan), transactionFactory);
     } catch (RefusedException _) {
       return null;
     }
@@ -207,7 +210,12 @@ final class TransactionRunner {
 
   private void countRetryOrThrow(TidemarkException failure) {
     lastFailure = failure;
-    lastFailureNanos = lastAttempt == null ? 0 : lastAttempt.getNanos();
+    long nowNanos = core.getNanos();
+    if (lastAttempt != null && isBetweenAttempts) {
+      lastAttempt.counters.addRetryWait(nowNanos - lastFailureNanos);
+    }
+    lastFailureNanos = nowNanos;
+    isBetweenAttempts = true;
     if (System.nanoTime() - deadlineNanos >= 0 || Thread.currentThread().isInterrupted()) {
       throw failure;
     }

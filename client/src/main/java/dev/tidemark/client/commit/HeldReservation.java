@@ -16,6 +16,7 @@ import dev.tidemark.protocol.Message.Reserved;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class HeldReservation {
   private final Acquisition acquisition;
   private final Renewal renewal = new Renewal();
   private volatile long id;
+  private volatile boolean timedOut;
   private boolean ended;
 
   /** {@code requestFactory} gets the reservation's ID. */
@@ -54,6 +56,23 @@ public final class HeldReservation {
   /** Stops renewing, and releases the reservation unless a vote has {@code consumed} it. */
   public void end(boolean consumed) {
     session.execute(() -> endOnScheduler(consumed));
+  }
+
+  /** Releases it after {@code delayNanos} if {@code condition} then holds on the scheduler. */
+  public void releaseAfter(long delayNanos, BooleanSupplier condition) {
+    Runnable release =
+        () -> {
+          if (!ended && condition.getAsBoolean()) {
+            timedOut = true;
+            endOnScheduler(false);
+          }
+        };
+    session.execute(() -> session.schedule(delayNanos, release));
+  }
+
+  /** Returns whether {@link #releaseAfter} has released it. */
+  public boolean hasTimedOut() {
+    return timedOut;
   }
 
   public Operation<Reserved> getAcquisition() {

@@ -53,6 +53,11 @@ public final class MapWrites {
     return false;
   }
 
+  /** Returns the roots of the maps that the transaction has opened. */
+  public LongSet getRootOids() {
+    return changesByRoot.keySet();
+  }
+
   public boolean hasChecks() {
     return changesByRoot.values().stream().anyMatch(MapChanges::hasChecks);
   }

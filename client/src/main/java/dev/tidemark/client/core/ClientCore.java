@@ -230,6 +230,17 @@ public final class ClientCore {
     return session.watermark.getTid();
   }
 
+  /** Completes with the watermark after {@code delayNanos}, unless the session ends before. */
+  public CompletableFuture<Long> sampleWatermarkAfter(long delayNanos) {
+    CompletableFuture<Long> sample = new CompletableFuture<>();
+    session.execute(() -> session.schedule(delayNanos, () -> sample.complete(getWatermark())));
+    return sample;
+  }
+
+  public long getNanos() {
+    return session.getNanos();
+  }
+
   public long getCacheGeneration() {
     return session.watermark.getGeneration().getNumber();
   }

@@ -29,6 +29,7 @@ import dev.tidemark.tree.MapChanges;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ public final class WritableSnapshot extends Snapshot {
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private final CommitAttempts attempts = new CommitAttempts();
   private long reservationId;
+  private @Nullable LongConsumer accessObserver;
   private @Nullable CommitRequest votedRequest;
   private @Nullable GrantedVote grantedVote;
 
@@ -99,6 +102,9 @@ public final class WritableSnapshot extends Snapshot {
       checkObjectCount(writes.size() + 1L);
     }
     protectedWrites.recordWrite(oid, previous != null);
+    if (accessObserver != null && previous == null && readTid != Write.CREATE) {
+      accessObserver.accept(oid);
+    }
     if (envelope == null && (condition == Write.CREATE || checkedTids.get(oid) == Write.CREATE)) {
       // Nothing remains to be written, but the object must still never have existed.
       checkCurrent(oid, mergeConditions(oid, Write.CREATE, condition));
@@ -118,6 +124,9 @@ public final class WritableSnapshot extends Snapshot {
 
   /** Returns the operations on a map. */
   public MapChanges getMapChanges(MapHandle handle) {
+    if (accessObserver != null && !maps.getRootOids().contains(handle.rootOid())) {
+      accessObserver.accept(handle.rootOid());
+    }
     return maps.getChanges(handle);
   }
 
@@ -218,6 +227,41 @@ public final class WritableSnapshot extends Snapshot {
     reservationId = newReservationId;
   }
 
+  public boolean hasReservation() {
+    return reservationId != 0;
+  }
+
+  /** Reports the first read and the first write of each existing object, and each opened map. */
+  public void setAccessObserver(LongConsumer observer) {
+    accessObserver = observer;
+  }
+
+  /** Returns the objects and maps that it has read, written or opened. */
+  public LongSet listAccessedOids() {
+    LongSet oids = new LongOpenHashSet(readTids.keySet());
+    oids.addAll(writes.keySet());
+    oids.addAll(maps.getRootOids());
+    return oids;
+  }
+
+  /**
+   * Returns the OIDs by which a retry of it can be recognized: the existing objects that it writes
+   * or, without any, the maps that it has opened and the objects that it checks.
+   */
+  public LongSet listTargetOids() {
+    LongSet oids = new LongOpenHashSet(writes.size());
+    for (Write write : writes.values()) {
+      if (write.readTid() != Write.CREATE) {
+        oids.add(write.oid());
+      }
+    }
+    if (oids.isEmpty() && hasWrites()) {
+      oids.addAll(maps.getRootOids());
+      oids.addAll(checkedTids.keySet());
+    }
+    return oids;
+  }
+
   /** Returns whether a vote with writes has been submitted. */
   public boolean hasSubmittedVote() {
     return votedRequest != null && hasWrites();
@@ -306,6 +350,9 @@ public final class WritableSnapshot extends Snapshot {
   /** Keeps the first TID, so that a faulty cache cannot replace it with the right one unnoticed. */
   @Override
   void recordRead(long oid, long startTid) {
+    if (accessObserver != null && !readTids.containsKey(oid)) {
+      accessObserver.accept(oid);
+    }
     readTids.putIfAbsent(oid, startTid);
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoSummary;
 import dev.tidemark.protocol.ObjectKind;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Every {@link Transaction} that a client returns implements this. */
 public interface InternalTransaction extends Transaction, InternalReadTransaction {
@@ -39,6 +40,18 @@ public interface InternalTransaction extends Transaction, InternalReadTransactio
    * indexes exact. The objects that they store get {@code kind}.
    */
   void runProtectedWrites(ObjectKind kind, Runnable writes);
+
+  /**
+   * States that it only votes for a transaction of another process, which read {@code snapshotTid}.
+   * The retries of that one are then recognized by their writes, not by their thread.
+   */
+  void markAsRemoteAttempt(long snapshotTid);
+
+  /**
+   * Returns null unless its conflict has left a reservation for the next vote with the same writes.
+   * Otherwise returns the reserved objects that changed before the grant.
+   */
+  long @Nullable [] findRetryChangedOids();
 
   /** Makes a later commit or vote fail with a {@link TidemarkException} that has this cause. */
   void doom(Throwable cause);

@@ -41,6 +41,11 @@ public final class TransactionCounters {
     }
   }
 
+  /** Adds a wait after this attempt that ended in a failure instead of the next attempt. */
+  public void addRetryWait(long nanos) {
+    retryWaitNanos += nanos;
+  }
+
   /** Includes the wait for the snapshot in the elapsed time. */
   public void startEarlier(long nanos) {
     startNanos -= nanos;

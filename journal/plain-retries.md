@@ -1,0 +1,54 @@
+# Reservations for plain retries
+
+## Problem
+
+`run` reserves after a conflict, but an application that retries with `begin` and `commit` got nothing. That includes
+Spring's `@Transactional` under a retry library, and every ZODB application whose conflict cannot be merged. An attempt of
+length T needs about exp(rate × T) tries, and the retries take the CPUs, which lengthens T. On 32 cores, `vandel` at 4x with
+334,000 objects needed 69 attempts for a re-index, and 26% failed after 10 s. The p99 of renders, edits and re-indexes was
+165, 208 and 9,921 ms (one run).
+
+A reservation helps only if it precedes the snapshot. So the client must decide at `begin`, or earlier, whether the
+transaction is a retry, and a wrong guess makes an unrelated transaction hold locks.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A thread's `begin` within 100 ms of its conflict reserves | Prototype: 8, 20 and 168 ms, with 2.0 attempts. But after every conflict that is not retried, the thread's next transaction waits for locks and holds them. It misses longer backoffs and other threads |
+| Reserve at the first matching read, and advance the snapshot | Not built. The application may have seen the snapshot's TID, and every render reads the popular nodes too |
+| Reserve at the first matching write | Not built. Whoever waits for the grant has already read stale versions |
+| Every failing vote reserves for a retry | Not built. The locks are held during the backoff, and in vain without a retry |
+| **Require two conflicts with the same writes, and then use one of two triggers** | Chosen. It costs one more attempt than `run` |
+
+The second conflict is the evidence that the application retries. The trigger depends on what the two attempts showed:
+
+- **One thread.** Its next `begin` reserves, if the top 32 frames of the call stack equal those of the second attempt's. The stack is
+  read only by a thread with a conflict in the last 10 s. A transaction between two attempts, such as one that logs the failure, has another stack.
+- **Different threads, or the agent,** whose transaction begins only at the worker's vote. No `begin` can be identified, so
+  the failing vote reserves, and the client gives the reservation to the next vote with the same writes. No transaction
+  holds it meanwhile. This needs 8 written objects, since unrelated small transactions often write the same hot object.
+  It also needs a backoff below 100 ms. The agent cannot see a worker's backoff, so the client compares the retry's snapshot with the
+  watermark 100 ms after the conflict.
+
+One wrong guess remains: a loop that gives up after exactly two conflicts, and then begins another transaction from the same
+call stack. That `begin` waits for the grant. The transaction releases the locks at its first access to another object, or after 100 ms
+without any access. In both triggers the locks last at most twice the last attempt plus 100 ms. An attempt that outlasts this ends
+the sequence; otherwise a test that forces a conflict in each iteration would double its wait each time.
+
+## Results
+
+[`experiments/plain-retries`](../experiments/plain-retries/README.md), on four cores of a busy host, one run each: a standalone server, 20 clients,
+20,000 objects, 0.4x. Only the counts are comparable, since the first run had 7 cores of steal time.
+
+| | Re-index attempts, mean; most | Votes that conflicted | Failed transactions |
+|---|---|---|---|
+| Before (c92ded15) | 42; 65 | 75% | 142 |
+| After | 2.3; 3 | 9.3% | 0 |
+| After, each retry on another thread | 2.4; 3 | 11% | 0 |
+
+## What remains
+
+- A retry on another thread after a backoff above 100 ms gets no reservation, and neither does a ZODB attempt above 2 s. Zope's
+  publisher can sleep for seconds between attempts. The storage would have to tell the agent when a retry begins.
+- `PlainRetryTest` and `test_retries.py` cover the rules.
