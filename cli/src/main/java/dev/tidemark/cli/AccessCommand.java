@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.client.RefusedException;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.CollectionLayout;
 import dev.tidemark.objects.SchemaException;
 import dev.tidemark.operations.access.PolicyEditor;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -76,8 +79,7 @@ final class AccessCommand {
                 + Text.escape(String.valueOf(unreadable.getMessage())));
       }
       return policy.mapCollections(
-          each ->
-              new GrantedCollection(namesByOid.getOrDefault(each.oid(), each.name()), each.oid()));
+          each -> each.withName(namesByOid.getOrDefault(each.oid(), each.name())));
     }
   }
 
@@ -110,21 +112,35 @@ final class AccessCommand {
         description = "read withdraws the right to write. Default: write.")
     private Access access;
 
+    @Option(
+        names = "--type",
+        split = ",",
+        paramLabel = "TYPE",
+        description =
+            "Stored type names to add to one collection's grant, or with --role read to withdraw. A new grant has the types of the collection.")
+    private List<String> typeNames = new ArrayList<>();
+
     @Override
     AccessPolicy runCommand(PolicyEditor editor) {
       if (name.isBlank()) {
         throw new CommandException(ExitCode.USAGE, "NAME is empty");
       }
+      if (!typeNames.isEmpty() && scope.collectionNames.size() != 1) {
+        throw new CommandException(ExitCode.USAGE, "--type needs exactly one --collection");
+      }
+      if (typeNames.stream().anyMatch(String::isBlank)) {
+        throw new CommandException(ExitCode.USAGE, "--type has an empty name");
+      }
       if (scope.all) {
         Grant grant = access == Access.WRITE ? Grant.EVERYTHING : Grant.NOTHING;
         return editor.updatePolicy(policy -> policy.withGrant(name, grant));
       }
-      List<CollectionLayout> layouts =
-          CollectionLayout.listLayouts(editor.getCluster().getClient());
-      return editor.updatePolicy(policy -> policy.withGrant(name, changeGrant(policy, layouts)));
+      TidemarkClient client = editor.getCluster().getClient();
+      return editor.updatePolicy(policy -> policy.withGrant(name, changeGrant(policy, client)));
     }
 
-    private Grant changeGrant(AccessPolicy policy, List<CollectionLayout> layouts) {
+    private Grant changeGrant(AccessPolicy policy, TidemarkClient client) {
+      List<CollectionLayout> layouts = CollectionLayout.listLayouts(client);
       Grant current = policy.resolveGrant(name);
       if (access == Access.READ && current.unrestricted()) {
         throw new CommandException(
@@ -136,17 +152,36 @@ final class AccessCommand {
       for (String collectionName : scope.collectionNames.stream().map(String::strip).toList()) {
         // The stored name counts only if no collection has it: that of the grant may be deleted.
         if (access == Access.READ
-            && layouts.stream().noneMatch(layout -> layout.name().equals(collectionName))
+            && layouts.stream().noneMatch(each -> each.name().equals(collectionName))
             && collections.removeIf(each -> isUnnamed(each, collectionName, layouts))) {
           continue;
         }
-        long oid = findOid(layouts, collectionName);
+        CollectionLayout layout = findLayout(layouts, collectionName);
+        long oid = layout.oid();
         collections.removeIf(each -> each.oid() == oid || isUnnamed(each, collectionName, layouts));
-        if (access == Access.WRITE) {
-          collections.add(new GrantedCollection(collectionName, oid));
+        if (access == Access.WRITE || (!typeNames.isEmpty() && current.containsCollection(oid))) {
+          collections.add(
+              new GrantedCollection(collectionName, oid, changeTypes(current, layout, client)));
         }
       }
       return new Grant(false, collections);
+    }
+
+    private Set<String> changeTypes(Grant current, CollectionLayout layout, TidemarkClient client) {
+      Set<String> grantedNames =
+          new TreeSet<>(
+              current
+                  .findCollection(layout.oid())
+                  .map(GrantedCollection::typeNames)
+                  .orElseGet(() -> layout.readTypeNames(client)));
+      for (String typeName : typeNames.stream().map(String::strip).toList()) {
+        if (access == Access.WRITE) {
+          grantedNames.add(typeName);
+        } else {
+          grantedNames.remove(typeName);
+        }
+      }
+      return grantedNames;
     }
 
     /** Returns whether {@code granted} had {@code collectionName}, and has no name now. */
@@ -156,7 +191,8 @@ final class AccessCommand {
           && layouts.stream().noneMatch(layout -> layout.oid() == granted.oid());
     }
 
-    private static long findOid(List<CollectionLayout> layouts, String collectionName) {
+    private static CollectionLayout findLayout(
+        List<CollectionLayout> layouts, String collectionName) {
       return layouts.stream()
           .filter(layout -> layout.name().equals(collectionName))
           .findFirst()
@@ -167,8 +203,7 @@ final class AccessCommand {
                       "No collection is named %s; the collections are %s"
                           .formatted(
                               collectionName,
-                              layouts.stream().map(CollectionLayout::name).toList())))
-          .oid();
+                              layouts.stream().map(CollectionLayout::name).toList())));
     }
   }
 

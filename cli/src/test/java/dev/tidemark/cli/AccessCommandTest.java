@@ -18,6 +18,7 @@ import dev.tidemark.objects.ObjectSnapshot;
 import dev.tidemark.objects.ObjectTransaction;
 import dev.tidemark.objects.PersistentCounter;
 import dev.tidemark.objects.Ref;
+import dev.tidemark.objects.StoredType;
 import dev.tidemark.objects.Words;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.Limits;
@@ -33,10 +34,12 @@ import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -55,6 +58,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 @StartsProcesses
 class AccessCommandTest {
   record Text(String slug, String body) {}
+
+  @StoredType(name = "Note")
+  record FirstNote(String text) {}
+
+  @StoredType(name = "Memo", aliases = "Note")
+  record Memo(String text) {}
+
+  @StoredType(name = "Post")
+  sealed interface Post permits Note, Reply {}
+
+  @StoredType(name = "Note")
+  record Note(String text) implements Post {}
+
+  @StoredType(name = "Reply")
+  record Reply(String text) implements Post {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Index<Text, String, ?> BY_SLUG =
@@ -197,10 +215,11 @@ class AccessCommandTest {
       service.assertDenied(tx -> tx.create(new Text("plain", "")));
       service.assertDenied(tx -> tx.setRoot("articles", comment));
       service.assertDenied(tx -> counter.add(tx, 1));
-      service.assertDenied(tx -> storeProtected(tx.unwrap(), article.oid(), commentsOid));
-      service.assertDenied(tx -> storeProtected(tx.unwrap(), commentsOid, commentsOid));
+      byte[] data = articleVersion.data();
+      service.assertDenied(tx -> storeProtected(tx.unwrap(), article.oid(), data, commentsOid));
+      service.assertDenied(tx -> storeProtected(tx.unwrap(), commentsOid, data, commentsOid));
       long articlesOid = articleVersion.referencedOids()[0];
-      service.assertDenied(tx -> storeProtected(tx.unwrap(), comment.oid(), articlesOid));
+      service.assertDenied(tx -> storeProtected(tx.unwrap(), comment.oid(), data, articlesOid));
       assertPermissionDenied(() -> service.database.undoCommits(deleteTid));
       assertThatThrownBy(
               () -> service.client.run(tx -> tx.store(Limits.ACCESS_POLICY_OID, new byte[1])))
@@ -224,6 +243,68 @@ class AccessCommandTest {
     }
     assertThat(runCommandAs(certificates, ExitCode.PERMISSION_DENIED, "access", "remove", "bypass"))
         .contains("ADMIN");
+  }
+
+  @Test
+  void aLimitedNameWritesOnlyTheTypesOfItsGrant() throws IOException {
+    ObjectDatabase first = ObjectDatabase.open(owner.client, FirstNote.class);
+    IndexedCollection<FirstNote> notes = first.openCollection("notes", FirstNote.class);
+    assertThat(grantNotes("typed")).contains("as [Note]");
+    Ref<Text> article = owner.insertText(owner.articles, "article");
+    byte[] articleData = owner.client.read(tx -> tx.load(article.oid()));
+    Ref<FirstNote> note = first.run(tx -> notes.insert(tx, new FirstNote("first")));
+    long notesOid = owner.client.read(tx -> tx.loadVersion(note.oid())).referencedOids()[0];
+    // A CBOR tag of 8 bytes before the version has the granted name at the index of a name.
+    byte[] maskedData =
+        ByteBuffer.allocate(articleData.length + 9)
+            .put(articleData, 0, 4)
+            .put(HexFormat.of().parseHex("db644e6f7465000000"))
+            .put(articleData, 4, articleData.length - 4)
+            .array();
+
+    try (Application service =
+        new Application(issueCertificate("typed", Role.WRITE), cluster.getServers())) {
+      for (byte[] data : List.of(articleData, maskedData, new byte[1])) {
+        service.assertDenied(tx -> storeProtected(tx.unwrap(), note.oid(), data, notesOid));
+        service.assertDenied(
+            tx -> storeProtected(tx.unwrap(), tx.unwrap().allocateOids(1), data, notesOid));
+      }
+
+      ObjectDatabase limited = ObjectDatabase.open(service.client, Post.class);
+      IndexedCollection<Post> posts = limited.openCollection("notes", Post.class);
+      Ref<Post> post = limited.run(tx -> posts.insert(tx, new Note("x".repeat(100_000))));
+      Runnable insertReply = () -> limited.execute(tx -> posts.insert(tx, new Reply("new")));
+      assertThatThrownBy(insertReply::run).hasMessageContainingAll("the type Reply", "--type");
+      assertPermissionDenied(() -> limited.execute(tx -> tx.set(post, new Reply("changed"))));
+
+      assertThat(grantNotes("typed", "--type", "Reply")).contains("as [Note, Reply]");
+      insertReply.run();
+      limited.execute(tx -> tx.set(post, new Reply("changed")));
+
+      assertThat(grantNotes("typed", "--type", "Reply", "--role", "read")).contains("as [Note]");
+      assertThat(grantNotes("typed")).contains("as [Note]");
+      assertPermissionDenied(insertReply);
+      limited.execute(tx -> tx.set(post, new Reply("keeps its type")));
+      limited.execute(tx -> tx.delete(post));
+    } finally {
+      first.execute(tx -> tx.removeRoot("notes"));
+    }
+  }
+
+  @Test
+  void aNewGrantHasATypeThatWasRenamedAfterTheCollectionsCreation() throws IOException {
+    ObjectDatabase.open(owner.client, FirstNote.class).openCollection("notes", FirstNote.class);
+    try (Application service =
+        new Application(issueCertificate("renamed", Role.WRITE), cluster.getServers())) {
+      ObjectDatabase database = ObjectDatabase.open(service.client, Memo.class);
+      IndexedCollection<Memo> memos = database.openCollection("notes", Memo.class);
+      database.execute(tx -> memos.insert(tx, new Memo("unrestricted")));
+
+      assertThat(grantNotes("renamed")).contains("as [Memo, Note]");
+      database.execute(tx -> memos.insert(tx, new Memo("limited")));
+    } finally {
+      owner.database.execute(tx -> tx.removeRoot("notes"));
+    }
   }
 
   @Test
@@ -426,11 +507,12 @@ class AccessCommandTest {
         });
   }
 
-  private static void storeProtected(Transaction transaction, long oid, long firstReference) {
+  private static void storeProtected(
+      Transaction transaction, long oid, byte[] data, long firstReference) {
     InternalTransaction.fromTransaction(transaction)
         .runProtectedWrites(
             ObjectKind.PROTECTED,
-            () -> transaction.store(oid, new byte[1], References.of(firstReference)));
+            () -> transaction.store(oid, data, References.of(firstReference)));
   }
 
   private static void assertPermissionDenied(Runnable action) {
@@ -488,6 +570,11 @@ class AccessCommandTest {
     new CertificateAuthority(cluster.getDirectory().getAuthorityDirectory())
         .issueCertificate(directory, role, name, List.of(), Instant.now().plus(Duration.ofDays(1)));
     return directory;
+  }
+
+  private static String grantNotes(String name, String... options) {
+    Stream<String> command = Stream.of("access", "grant", name, "--collection", "notes");
+    return runCommand(ExitCode.SUCCESS, Stream.concat(command, Stream.of(options)).toArray());
   }
 
   private static String grantComments(String name) {

@@ -81,7 +81,9 @@ class DamagedPolicyTest {
   static void damagePolicy(Path dataDirectory) throws IOException {
     try (Stream<Path> files = Files.walk(dataDirectory)) {
       for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
-        String content = Files.readString(file, ISO_8859_1).replace("revokedNames", "damagedBytes");
+        // LZ4 keeps the first field names of a compressed policy as literals.
+        String content =
+            Files.readString(file, ISO_8859_1).replace("othersReadOnly", "damagedContent");
         Files.writeString(file, content, ISO_8859_1, StandardOpenOption.WRITE);
       }
     }

@@ -25,11 +25,18 @@ record MemberMap(Ref<?> root) {
 
   /** Returns the OIDs of the first {@code maxCount} members from {@code firstOid} on. */
   long[] listOids(ObjectSnapshot snapshot, long firstOid, int maxCount) {
+    return readOids(snapshot, new KeyInterval(encodeKey(firstOid), null), false, maxCount);
+  }
+
+  /** Returns the {@code maxCount} highest OIDs of members. */
+  long[] listLastOids(ObjectSnapshot snapshot, int maxCount) {
+    return readOids(snapshot, KeyInterval.ALL, true, maxCount);
+  }
+
+  private long[] readOids(
+      ObjectSnapshot snapshot, KeyInterval interval, boolean descending, int maxCount) {
     EntryCursor cursor =
-        snapshot
-            .openMap(getHandle())
-            .openCursor(
-                new KeyInterval(encodeKey(firstOid), null), false, new FetchHint(maxCount, 0));
+        snapshot.openMap(getHandle()).openCursor(interval, descending, new FetchHint(maxCount, 0));
     return EntryStreams.streamCursor(cursor, maxCount, entry -> entry.referencedOids()[0])
         .mapToLong(Long::longValue)
         .toArray();
@@ -37,12 +44,8 @@ record MemberMap(Ref<?> root) {
 
   /** Returns the OID after the highest member's, or 0 if there is none. */
   long findEndOid(ObjectSnapshot snapshot) {
-    TreeEntry last =
-        snapshot
-            .openMap(getHandle())
-            .openCursor(KeyInterval.ALL, true, new FetchHint(1, 0))
-            .readNext();
-    return last == null ? 0 : last.referencedOids()[0] + 1;
+    long[] oids = listLastOids(snapshot, 1);
+    return oids.length == 0 ? 0 : oids[0] + 1;
   }
 
   void addMember(ObjectTransaction transaction, long oid) {

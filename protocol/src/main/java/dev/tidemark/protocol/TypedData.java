@@ -17,9 +17,12 @@ public final class TypedData {
   private static final int SELF_DESCRIBED_TAG = 0xd9d9f7;
   private static final int ARRAY_INDEX = 3;
   private static final byte ARRAY_WITHOUT_HASHES = (byte) 0x83;
+  private static final int VERSION_INDEX = 4;
   private static final int ARGUMENT_MASK = 0x1f;
   private static final int NAME_INDEX = 5;
+  private static final int UNSIGNED_TYPE = 0;
   private static final int TEXT_TYPE = 0x60;
+  private static final int ARRAY_TYPE = 0x80;
   private static final int ONE_BYTE_LENGTH = 24;
 
   /** The encoding of CBOR's tag 39, which precedes every reference. */
@@ -77,7 +80,11 @@ public final class TypedData {
 
   /** Leaves the position and the limit of {@code bytes}, a slice, at the end of the name. */
   private static @Nullable String readTypeName(ByteBuffer bytes) {
-    if (bytes.limit() <= NAME_INDEX + 1 || bytes.getInt(0) >>> Byte.SIZE != SELF_DESCRIBED_TAG) {
+    // After an array head or a version of several bytes, a parser finds the name at another index.
+    if (bytes.limit() <= NAME_INDEX + 1
+        || bytes.getInt(0) >>> Byte.SIZE != SELF_DESCRIBED_TAG
+        || !isOneByteHead(bytes.get(ARRAY_INDEX), ARRAY_TYPE)
+        || !isOneByteHead(bytes.get(VERSION_INDEX), UNSIGNED_TYPE)) {
       return null;
     }
     int length = Byte.toUnsignedInt(bytes.position(NAME_INDEX).get()) - TEXT_TYPE;
@@ -88,6 +95,11 @@ public final class TypedData {
     return length > bytes.remaining()
         ? null
         : UTF_8.decode(bytes.limit(bytes.position() + length)).toString();
+  }
+
+  private static boolean isOneByteHead(byte head, int majorType) {
+    int argument = Byte.toUnsignedInt(head) - majorType;
+    return argument >= 0 && argument < ONE_BYTE_LENGTH;
   }
 
   /** Returns whether the data is a typed object that cannot hold a reference. */

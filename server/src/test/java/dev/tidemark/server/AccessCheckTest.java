@@ -127,7 +127,7 @@ class AccessCheckTest {
             Envelope.encode(NodeCodec.encode(TreeNode.EMPTY), AddedReferences.NONE)));
     Grant grant =
         hasOtherCollection
-            ? new Grant(false, List.of(new GrantedCollection("other", 50)))
+            ? new Grant(false, List.of(new GrantedCollection("other", 50, null)))
             : Grant.NOTHING;
     storePolicy(AccessPolicy.EMPTY.withGrant(NAME, grant));
     ScriptedServer.Client denied = connectClient();

@@ -2,9 +2,11 @@ package dev.tidemark.operations.access;
 
 import dev.tidemark.server.access.AccessPolicy;
 import dev.tidemark.server.access.AccessPolicy.Grant;
+import dev.tidemark.server.access.AccessPolicy.GrantedCollection;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.Table;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Prints an access policy. */
@@ -36,7 +38,13 @@ public final class PolicyListing {
       return grant.unrestricted() ? "everything" : "nothing";
     }
     return grant.collections().stream()
-        .map(collection -> "%s (OID %s)".formatted(collection.name(), collection.oid()))
+        .map(PolicyListing::formatCollection)
         .collect(Collectors.joining(", "));
+  }
+
+  private static String formatCollection(GrantedCollection collection) {
+    Set<String> typeNames = collection.typeNames();
+    return "%s (OID %s) as %s"
+        .formatted(collection.name(), collection.oid(), typeNames == null ? "any type" : typeNames);
   }
 }

@@ -5,8 +5,10 @@ import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.transport.tls.Revocations;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,8 +36,37 @@ public record AccessPolicy(
   public static final AccessPolicy EMPTY =
       new AccessPolicy(VERSION, false, Map.of(), Set.of(), Map.of());
 
-  /** {@code name} is only for display. {@code oid} is that of the collection's definitions. */
-  public record GrantedCollection(String name, long oid) {}
+  /**
+   * The right to write members of one collection.
+   *
+   * @param name only for display
+   * @param oid that of the collection's definitions
+   * @param typeNames the stored names of the types that the writer may give a member. It is null in
+   *     a grant of release 0.4, which admits any type
+   */
+  public record GrantedCollection(String name, long oid, @Nullable Set<String> typeNames) {
+    public GrantedCollection {
+      typeNames = typeNames == null ? null : Collections.unmodifiableSet(new TreeSet<>(typeNames));
+    }
+
+    public GrantedCollection withName(String newName) {
+      return new GrantedCollection(newName, oid, typeNames);
+    }
+
+    private boolean includesTypes(GrantedCollection other) {
+      return typeNames == null
+          || (other.typeNames != null && typeNames.containsAll(other.typeNames));
+    }
+
+    private GrantedCollection intersectTypes(GrantedCollection other) {
+      if (typeNames == null || other.typeNames == null) {
+        return typeNames == null ? other.withName(name) : this;
+      }
+      Set<String> sharedNames = new TreeSet<>(typeNames);
+      sharedNames.retainAll(other.typeNames);
+      return new GrantedCollection(name, oid, sharedNames);
+    }
+  }
 
   /** What one name may write: everything, or the members of {@code collections}. */
   public record Grant(boolean unrestricted, List<GrantedCollection> collections) {
@@ -49,8 +80,7 @@ public record AccessPolicy(
     /** Returns whether this grant permits every write that {@code other} permits. */
     public boolean includesGrant(Grant other) {
       return unrestricted
-          || (!other.unrestricted
-              && other.collections.stream().allMatch(each -> containsCollection(each.oid())));
+          || (!other.unrestricted && other.collections.stream().allMatch(this::includesCollection));
     }
 
     /** Returns the writes that both grants permit. */
@@ -60,11 +90,31 @@ public record AccessPolicy(
       }
       return new Grant(
           false,
-          collections.stream().filter(each -> other.containsCollection(each.oid())).toList());
+          collections.stream()
+              .flatMap(each -> other.findCollection(each.oid()).map(each::intersectTypes).stream())
+              .toList());
     }
 
     public boolean containsCollection(long oid) {
-      return collections.stream().anyMatch(collection -> collection.oid() == oid);
+      return findCollection(oid).isPresent();
+    }
+
+    public Optional<GrantedCollection> findCollection(long oid) {
+      return collections.stream().filter(collection -> collection.oid() == oid).findFirst();
+    }
+
+    private boolean includesCollection(GrantedCollection other) {
+      return findCollection(other.oid()).filter(own -> own.includesTypes(other)).isPresent();
+    }
+
+    private Grant mapCollections(UnaryOperator<GrantedCollection> mapping) {
+      return new Grant(unrestricted, collections.stream().map(mapping).toList());
+    }
+
+    private Grant inheritTypes(Grant previous) {
+      return mapCollections(
+          each ->
+              each.typeNames() == null ? previous.findCollection(each.oid()).orElse(each) : each);
     }
   }
 
@@ -137,11 +187,15 @@ public record AccessPolicy(
 
   public AccessPolicy mapCollections(UnaryOperator<GrantedCollection> mapping) {
     return copyAndChange(
+        copy -> copy.grants.replaceAll((_, grant) -> grant.mapCollections(mapping)));
+  }
+
+  /** Keeps the types of {@code previous} where this policy has none: commands of 0.4 drop them. */
+  public AccessPolicy inheritTypes(AccessPolicy previous) {
+    return copyAndChange(
         copy ->
             copy.grants.replaceAll(
-                (_, grant) ->
-                    new Grant(
-                        grant.unrestricted(), grant.collections().stream().map(mapping).toList())));
+                (name, grant) -> grant.inheritTypes(previous.resolveGrant(name))));
   }
 
   public AccessPolicy withOthersReadOnly(boolean readOnly) {

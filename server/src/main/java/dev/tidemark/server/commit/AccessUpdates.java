@@ -12,6 +12,7 @@ import dev.tidemark.server.access.AccessPolicyCache;
 import dev.tidemark.server.access.AccessPolicyCache.StoredPolicy;
 import dev.tidemark.server.state.ReplicatedState;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 
@@ -44,7 +45,8 @@ final class AccessUpdates {
     }
     byte[] envelope;
     try {
-      envelope = AccessPolicy.decode(request.policy()).encodeEnvelope();
+      AccessPolicy previous = Objects.requireNonNullElse(stored.policy(), AccessPolicy.EMPTY);
+      envelope = AccessPolicy.decode(request.policy()).inheritTypes(previous).encodeEnvelope();
     } catch (JacksonException | NullPointerException malformed) {
       reply.accept(new Refused(ErrorCode.INVALID_REQUEST, "The access policy is malformed"));
       return;

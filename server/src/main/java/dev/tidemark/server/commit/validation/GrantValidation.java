@@ -8,6 +8,7 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.ReservedLabels;
+import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.access.AccessPolicy.GrantedCollection;
@@ -17,6 +18,9 @@ import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.storage.StoreReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +28,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A member is a protected object whose first reference is its collection's definitions, and
  * those refer to every map of the collection. The stored versions decide, not the vote's claims. No
- * grant covers the definitions, so a writer cannot extend its own rights.
+ * grant covers the definitions, so a writer cannot extend its own rights. Scans and feeds select
+ * objects by the type in their header, so the grant also limits that type.
  */
 public final class GrantValidation {
+  /** {@code typeName} is null if the member is no typed object. */
+  private record Member(GrantedCollection collection, @Nullable String typeName) {
+    /** A member may keep the type that another writer gave its {@code stored} version. */
+    boolean isAdmitted(@Nullable Member stored) {
+      Set<String> grantedNames = collection.typeNames();
+      return grantedNames == null
+          || (typeName != null && (grantedNames.contains(typeName) || equals(stored)));
+    }
+  }
+
   private final Footprint footprint;
   private final Grant grant;
   private final StoreReader store;
@@ -95,13 +110,22 @@ public final class GrantValidation {
       if (currentTid < 0) {
         return createRefusal("restores the deleted object " + oid);
       }
-      if (oid >= Limits.END_CLIENT_OID
-          || grant.containsCollection(oid)
-          || (currentTid > 0 && !isGrantedMember(versions.loadVersion(oid, lastTid).envelope()))) {
+      boolean isReserved = oid >= Limits.END_CLIENT_OID || grant.containsCollection(oid);
+      Member stored =
+          isReserved || currentTid == 0
+              ? null
+              : findMember(versions.loadVersion(oid, lastTid).envelope());
+      if (isReserved || (currentTid > 0 && stored == null)) {
         return createRefusal("changes object " + oid + ", which is no such member");
       }
-      if ((currentTid == 0 || write.envelope() != null) && !isGrantedMember(write.envelope())) {
-        return createRefusal("writes object " + oid + " outside those collections");
+      if (currentTid == 0 || write.envelope() != null) {
+        Member written = findMember(write.envelope());
+        if (written == null) {
+          return createRefusal("writes object " + oid + " outside those collections");
+        }
+        if (!written.isAdmitted(stored)) {
+          return createTypeRefusal(oid, written);
+        }
       }
     }
     LongSet grantedMapOids = listGrantedMapOids(grant, versions, lastTid);
@@ -113,12 +137,31 @@ public final class GrantValidation {
     return null;
   }
 
-  private boolean isGrantedMember(byte @Nullable [] envelope) {
-    return envelope != null
-        && Envelope.getKind(envelope) == ObjectKind.PROTECTED
-        && Envelope.streamReferencedOids(Compression.expand(envelope))
-            .limit(1)
-            .anyMatch(grant::containsCollection);
+  /** Returns null unless {@code envelope} is a member of a granted collection. */
+  private @Nullable Member findMember(byte @Nullable [] envelope) {
+    if (envelope == null || Envelope.getKind(envelope) != ObjectKind.PROTECTED) {
+      return null;
+    }
+    byte[] expanded = Compression.expand(envelope);
+    GrantedCollection collection =
+        grant
+            .findCollection(Envelope.streamReferencedOids(expanded).findFirst().orElse(-1))
+            .orElse(null);
+    return collection == null
+        ? null
+        : new Member(
+            collection, TypedData.findTypeName(Envelope.viewData(ByteBuffer.wrap(expanded))));
+  }
+
+  private Refused createTypeRefusal(long oid, Member member) {
+    return new Refused(
+        ErrorCode.PERMISSION_DENIED,
+        "The certificate '%s' may not give object %s of the collection %s the type %s. An operator can add that type with 'tidemark access grant --type'"
+            .formatted(
+                footprint.vote().writer(),
+                oid,
+                member.collection().name(),
+                Objects.requireNonNullElse(member.typeName(), "(bytes)")));
   }
 
   private static LongSet listGrantedMapOids(Grant grant, ReplacedVersions versions, long lastTid) {
