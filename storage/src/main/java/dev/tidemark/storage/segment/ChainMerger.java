@@ -3,10 +3,8 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Version;
+import dev.tidemark.storage.segment.VersionReader.StoredVersion;
 import dev.tidemark.tree.NodeLimits;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -14,22 +12,32 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces chains of patches with whole records of the same version, oldest chain first, as a
- * buffer pool writes back its dirty pages. That frees the oldest segments of patches, and returns a
- * leaf that is no longer written to one read. The chain of a node that leaves the server's cache is
- * merged at once, so that a cold node takes at most two reads (M10). Thread-safe.
+ * Replaces chains of patches with whole records of the same version. The {@link MergeScheduler}
+ * does that to free the oldest segments of patches, which also returns an object that is no longer
+ * written to one read. The chain of a node that leaves the server's cache is merged at once, so
+ * that a cold node takes at most two reads (M10). Thread-safe.
  */
 final class ChainMerger {
-  private static final Logger logger = LoggerFactory.getLogger(ChainMerger.class);
-  private static final int SPACE_CHECK_CHAINS = 256;
+  /** The most chains that one call of {@link #hasSpaceForBatch} covers. */
+  static final int MAX_BATCH_CHAIN_COUNT = 256;
+
+  /** One write lock installs this many records, which keeps apply waiting for about 50 µs. */
+  private static final int MAX_INSTALLED_RECORD_COUNT = 64;
+
+  /** A thread holds merged records of this size, and one more, on the heap. */
+  private static final int MAX_INSTALLED_BYTES = 128 << 10;
+
+  private static final int CHAINS_PER_WORKER_TASK = 8;
 
   /** Further requests are ignored, and their chains merged when they are old. */
   private static final int MAX_REQUEST_COUNT = 1 << 16;
+
+  /** The whole record for the chain from {@code baseAddress} to {@code headAddress}. */
+  private record MergedChain(
+      long headAddress, long baseAddress, RecordHeader header, byte[] envelope) {}
 
   private final StoreState store;
   private final ParallelLoop workers;
@@ -38,14 +46,11 @@ final class ChainMerger {
   private final LongLinkedOpenHashSet requestedOids = new LongLinkedOpenHashSet();
 
   private final VersionReader reader;
-  private final BooleanSupplier stopping;
 
-  ChainMerger(
-      StoreState store, VersionReader reader, ParallelLoop workers, BooleanSupplier stopping) {
+  ChainMerger(StoreState store, VersionReader reader, ParallelLoop workers) {
     this.workers = workers;
     this.store = store;
     this.reader = reader;
-    this.stopping = stopping;
   }
 
   void requestMerge(long oid) {
@@ -66,109 +71,110 @@ final class ChainMerger {
   boolean mergeRequestedChains() throws IOException {
     LongList oids = new LongArrayList();
     synchronized (requestedOids) {
-      while (!requestedOids.isEmpty() && oids.size() < SPACE_CHECK_CHAINS) {
+      while (!requestedOids.isEmpty() && oids.size() < MAX_BATCH_CHAIN_COUNT) {
         oids.add(requestedOids.removeFirstLong());
       }
     }
     oids.removeIf((long oid) -> !hasLongChain(oid));
-    return !oids.isEmpty() && tryMergeBatch(oids);
+    if (oids.isEmpty() || !hasSpaceForBatch()) {
+      return false;
+    }
+    mergeChainsInParallel(oids);
+    return true;
   }
 
-  /** Returns false if the disk has no space for the merged records. */
-  private boolean tryMergeBatch(LongList oids) throws IOException {
-    long batchBytes = SPACE_CHECK_CHAINS * (long) NodeLimits.MAX_NODE_BYTES;
+  /** Returns whether the disk has space for the merged records of one batch. */
+  boolean hasSpaceForBatch() throws IOException {
+    long batchBytes = MAX_BATCH_CHAIN_COUNT * (long) NodeLimits.MAX_NODE_BYTES;
     // Without history, the merged chains are freed at once. A compaction must still fit afterwards.
     boolean reclaimsSpace =
         store.horizonTid >= store.lastTid
             && batchBytes + store.segments.getTargetSegmentBytes()
                 <= store.getMaxReclaimCopyBytes();
-    if (!reclaimsSpace && !store.hasSpaceFor(batchBytes)) {
-      return false;
-    }
-    mergeChains(oids);
-    return true;
-  }
-
-  /** Ends the chains of {@code oids} in parallel. */
-  void mergeChains(LongList oids) {
-    workers.forEachIndex(oids.size(), index -> mergeChain(oids.getLong(index)));
-  }
-
-  /** Merges the chains that are due, and returns whether there were any. One caller at a time. */
-  boolean mergeOldestChains() throws IOException {
-    List<Segment> dueSegments = selectSegments();
-    if (dueSegments.isEmpty()) {
-      store.isMergeBlocked = false;
-      return false;
-    }
-    IntSet dueIds = new IntOpenHashSet();
-    dueSegments.forEach(segment -> dueIds.add(segment.id));
-    LongArrayList oids = store.index.listChains(dueIds::contains);
-    for (int start = 0;
-        start < oids.size() && !stopping.getAsBoolean();
-        start += SPACE_CHECK_CHAINS) {
-      mergeRequestedChains();
-      if (!tryMergeBatch(oids.subList(start, Math.min(oids.size(), start + SPACE_CHECK_CHAINS)))) {
-        store.isMergeBlocked = true;
-        return false;
-      }
-      store.isMergeBlocked = false;
-    }
-    for (Segment segment : dueSegments) {
-      if (store.hasLiveBytes(segment) && !stopping.getAsBoolean()) {
-        segment.damaged = true;
-        logger.warn(
-            "Segment {} and all later segments of patches are kept until its damaged chains are replaced",
-            segment.getPath());
-      }
-    }
-    return true;
+    return reclaimsSpace || store.hasSpaceFor(batchBytes);
   }
 
   /**
-   * Selects the segments that are too old, or are followed by more patches than the store has
-   * current bytes. So merging at most doubles the bytes that patches write.
+   * Ends the undamaged chains that {@code oids} have at the call. Only those that wait for the disk
+   * go to the workers, which would otherwise take every CPU from the event loops.
    */
-  private List<Segment> selectSegments() {
-    long remainingBytes = 2 * store.settings.minSegmentBytes() + store.segments.getLiveBytes();
-    List<Segment> dueSegments = new ArrayList<>();
-    for (Segment segment : store.segments.listPatchSegments().reversed()) {
-      boolean expired =
-          store.environment.nanoClock.getAsLong() - segment.openedNanos
-              >= store.settings.maxChainAge().toNanos();
-      if (expired && !segment.sealed) {
-        sealPatchSegment();
-      }
-      if ((expired || remainingBytes < 0) && segment.liveBytes > 0 && !segment.damaged) {
-        dueSegments.add(segment);
-      }
-      remainingBytes -= segment.sizeBytes;
-    }
-    return dueSegments;
+  void mergeChains(LongList oids) {
+    mergeChainsInParallel(mergeReadableChains(oids, false));
   }
 
-  private void sealPatchSegment() {
-    store.writeLock.lock();
-    try {
-      store.patchWriter.sealSegment();
-    } finally {
-      store.writeLock.unlock();
+  /** Like {@link #mergeChains}, with the workers for every chain. */
+  void mergeChainsInParallel(LongList oids) {
+    workers.forEachIndex(
+        Math.ceilDiv(oids.size(), CHAINS_PER_WORKER_TASK),
+        taskIndex -> {
+          int start = taskIndex * CHAINS_PER_WORKER_TASK;
+          int end = Math.min(oids.size(), start + CHAINS_PER_WORKER_TASK);
+          var _ = mergeReadableChains(oids.subList(start, end), true);
+        });
+  }
+
+  /** Returns the OIDs whose chains are damaged or, unless {@code blocking}, not in memory. */
+  private LongList mergeReadableChains(LongList oids, boolean blocking) {
+    LongList unreadableOids = new LongArrayList();
+    for (int index = 0; index < oids.size(); ) {
+      List<MergedChain> chains = new ArrayList<>();
+      for (int byteCount = 0;
+          index < oids.size()
+              && chains.size() < MAX_INSTALLED_RECORD_COUNT
+              && byteCount < MAX_INSTALLED_BYTES;
+          index++) {
+        long oid = oids.getLong(index);
+        long baseAddress = store.index.getWholeAddress(oid);
+        if (hasChainOn(oid, baseAddress)) {
+          MergedChain chain = readChain(oid, baseAddress, blocking);
+          if (chain == null) {
+            unreadableOids.add(oid);
+          } else {
+            chains.add(chain);
+            byteCount += chain.envelope().length;
+          }
+        }
+      }
+      installChains(chains);
+      chains.forEach(this::mergeIfExtended);
+    }
+    return unreadableOids;
+  }
+
+  private boolean hasChainOn(long oid, long baseAddress) {
+    return RecordAddress.isPatch(store.index.getAddress(oid))
+        && store.index.getWholeAddress(oid) == baseAddress;
+  }
+
+  /** Repeats a merge that a commit has outdated. A chain that keeps growing is soon full. */
+  private void mergeIfExtended(MergedChain chain) {
+    long oid = chain.header().oid();
+    for (MergedChain extended;
+        hasChainOn(oid, chain.baseAddress())
+            && (extended = readChain(oid, chain.baseAddress(), true)) != null; ) {
+      installChains(List.of(extended));
     }
   }
 
-  /** Ends the chain that is current at the call, unless it is damaged. */
-  private void mergeChain(long oid) {
-    long baseAddress = store.index.getWholeAddress(oid);
-    long address = store.index.getAddress(oid);
-    // A leaf that keeps changing under this loop soon fills its chain.
-    while (RecordAddress.isPatch(address) && store.index.getWholeAddress(oid) == baseAddress) {
-      RecordHeader head = reader.readHeader(address, oid, Version.OPEN);
-      byte[] envelope = head == null ? null : reader.readEnvelope(address, head);
-      if (head == null || envelope == null) {
-        return;
+  /** Returns null if the chain on {@code baseAddress} is unreadable or has ended. */
+  private @Nullable MergedChain readChain(long oid, long baseAddress, boolean blocking) {
+    for (long unreadableAddress = RecordAddress.NONE; ; ) {
+      long address = store.index.getAddress(oid);
+      if (address == unreadableAddress
+          || !RecordAddress.isPatch(address)
+          || store.index.getWholeAddress(oid) != baseAddress) {
+        return null;
       }
-      replaceChain(address, baseAddress, head, compressEnvelope(envelope));
-      address = store.index.getAddress(oid);
+      StoredVersion head = reader.readStoredVersion(address, oid, blocking);
+      if (head != null) {
+        byte[] envelope = compressEnvelope(head.envelope());
+        RecordHeader header =
+            RecordHeader.createHeader(
+                oid, head.header().tid(), envelope, head.header().previousAddress(), baseAddress);
+        return new MergedChain(address, baseAddress, header, envelope);
+      }
+      // A later delta may have moved the chain, and this one's segment may be deleted.
+      unreadableAddress = address;
     }
   }
 
@@ -178,29 +184,42 @@ final class ChainMerger {
     return Compression.isCachedExpanded(compressed) ? compressed : envelope;
   }
 
-  private void replaceChain(long address, long baseAddress, RecordHeader head, byte[] envelope) {
-    long oid = head.oid();
-    RecordHeader header =
-        RecordHeader.createHeader(oid, head.tid(), envelope, head.previousAddress(), baseAddress);
+  /** Appends the records, then points the index at those whose chains have not changed. */
+  private void installChains(List<MergedChain> chains) {
+    if (chains.isEmpty()) {
+      return;
+    }
+    long[] newAddresses = new long[chains.size()];
     store.relocationLock.lock();
     try {
+      // Only once: the compactor assumes that no record of a sealed segment becomes current.
       store.coldWriter.prepareSegment(store.lastTid);
-      long newAddress = store.coldWriter.getNextAddress(header.getRecordBytes());
-      store.coldWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
-      store.coldWriter.appendBytes(MemorySegment.ofArray(envelope));
+      for (int index = 0; index < chains.size(); index++) {
+        MergedChain chain = chains.get(index);
+        newAddresses[index] = store.coldWriter.getNextAddress(chain.header().getRecordBytes());
+        store.coldWriter.appendBytes(MemorySegment.ofArray(chain.header().encodeHeader()));
+        store.coldWriter.appendBytes(MemorySegment.ofArray(chain.envelope()));
+      }
       store.writeLock.lock();
       try {
-        if (store.index.getAddress(oid) == address) {
-          store.replaceEntry(oid, store.index.getTidWord(oid), address, newAddress);
-          if (head.tid() > store.horizonTid) {
-            store.history.addBytes(store.lastTid, RecordAddress.getRoundedBytes(baseAddress));
-          }
+        for (int index = 0; index < chains.size(); index++) {
+          replaceChain(chains.get(index), newAddresses[index]);
         }
       } finally {
         store.writeLock.unlock();
       }
     } finally {
       store.relocationLock.unlock();
+    }
+  }
+
+  private void replaceChain(MergedChain chain, long newAddress) {
+    long oid = chain.header().oid();
+    if (store.index.getAddress(oid) == chain.headAddress()) {
+      store.replaceEntry(oid, store.index.getTidWord(oid), chain.headAddress(), newAddress);
+      if (chain.header().tid() > store.horizonTid) {
+        store.history.addBytes(store.lastTid, RecordAddress.getRoundedBytes(chain.baseAddress()));
+      }
     }
   }
 }

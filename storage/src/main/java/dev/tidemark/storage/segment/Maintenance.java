@@ -51,6 +51,7 @@ final class Maintenance implements AutoCloseable {
 
   private final Checkpointer checkpointer;
   private final ChainMerger merger;
+  private final MergeScheduler mergeScheduler;
   private final Compactor compactor;
   private final HistoryPacker packer;
   private final List<Thread> threads = new ArrayList<>();
@@ -65,7 +66,8 @@ final class Maintenance implements AutoCloseable {
         store.environment.startsThreads
             ? new ParallelLoop(mergePool, MERGE_THREAD_COUNT)
             : ParallelLoop.SERIAL;
-    merger = new ChainMerger(store, reader, workers, () -> stopping);
+    merger = new ChainMerger(store, reader, workers);
+    mergeScheduler = new MergeScheduler(store, merger);
     compactor = new Compactor(store, merger, () -> stopping);
     packer = new HistoryPacker(store, checkpointer, () -> stopping);
     store.index.getPages().forEach(page -> store.indexFiles.requestScrub(page.number));
@@ -210,7 +212,7 @@ final class Maintenance implements AutoCloseable {
 
   private boolean mergeChains() throws IOException {
     boolean mergedRequests = merger.mergeRequestedChains();
-    return merger.mergeOldestChains() || mergedRequests;
+    return mergeScheduler.mergeDueChains() || mergedRequests;
   }
 
   private boolean maintainFiles() throws IOException {

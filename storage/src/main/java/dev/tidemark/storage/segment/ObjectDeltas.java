@@ -2,9 +2,9 @@ package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
-import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreReader;
+import dev.tidemark.storage.segment.VersionReader.StoredVersion;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -46,22 +46,21 @@ final class ObjectDeltas {
     if (envelope.length < MIN_STORED_BYTES || !isCandidate(tid, oid, envelope)) {
       return null;
     }
-    Version base = reader.readResidentBase(oid);
-    byte[] baseEnvelope = base == null ? null : base.envelope();
-    if (base == null || baseEnvelope == null || !isSmallWhenExpanded(baseEnvelope)) {
+    StoredVersion base = reader.readStoredVersion(store.index.getWholeAddress(oid), oid, false);
+    if (base == null || !isSmallWhenExpanded(base.envelope())) {
       return null;
     }
     byte[] plain = Compression.expand(envelope);
     int maxBytes = Math.min(MAX_PAYLOAD_BYTES, envelope.length / MAX_SIZE_DIVISOR);
     byte[] delta =
         ByteDelta.encodeDelta(
-            Compression.expand(baseEnvelope), plain, plain.length / MAX_SIZE_DIVISOR);
+            Compression.expand(base.envelope()), plain, plain.length / MAX_SIZE_DIVISOR);
     byte[] stored =
         delta == null ? null : Compression.compress(Envelope.encode(delta, new long[0]));
     return stored == null || Long.BYTES + stored.length > maxBytes
         ? null
         : ByteBuffer.allocate(Long.BYTES + stored.length)
-            .putLong(base.startTid())
+            .putLong(base.header().tid())
             .put(stored)
             .array();
   }

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The {@link IndexPage}s that have entries. Reads take no lock; the write lock guards changes.
  *
  * <p>An object whose current record is a patch has a second entry under the key {@code ~oid}, in a
- * {@link ChainPage}, with the segment of its chain's first patch and the address of its base. So a
- * checkpoint covers the chains, and ending one reads nothing.
+ * {@link ChainPage}, with the segment in which its chain counts and the address of its base. So a
+ * checkpoint covers the chains, and ending one reads nothing. The current version needs no patch
+ * before that segment.
  */
 final class ObjectIndex {
   private final Map<Long, IndexPage> pages = new ConcurrentHashMap<>();
@@ -83,7 +84,7 @@ final class ObjectIndex {
     return RecordAddress.isPatch(address) ? getChainPage(oid).getAddress(~oid) : address;
   }
 
-  /** Returns the ID of the segment with the first patch of the current version's chain. */
+  /** Returns the ID of the segment in which the current version's chain counts. */
   int getChainSegmentId(long oid) {
     return (int) getChainPage(oid).getTidWord(~oid);
   }
@@ -97,7 +98,7 @@ final class ObjectIndex {
     putEntry(~oid, segmentId, baseAddress);
   }
 
-  /** Returns the objects whose chains start in a segment whose ID {@code filter} accepts. */
+  /** Returns the objects whose chains count in a segment whose ID {@code filter} accepts. */
   LongArrayList listChains(IntPredicate filter) {
     LongArrayList oids = new LongArrayList();
     for (long number : pageNumbers.headSet(0L)) {

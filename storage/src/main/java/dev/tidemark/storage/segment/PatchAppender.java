@@ -107,7 +107,25 @@ final class PatchAppender {
     store.patchWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
     store.patchWriter.appendBytes(MemorySegment.ofArray(payload));
     publishRecord(tid, oid, Objects.requireNonNull(store.index.findPage(oid)), address, segment);
+    if (header.skipAddress() == store.index.getWholeAddress(oid)) {
+      moveChainIfAging(tid, oid, header.skipAddress(), segment);
+    }
     return header.getRecordBytes();
+  }
+
+  /**
+   * After a delta on the whole record, only earlier versions need the earlier patches. So the chain
+   * may count in that delta's {@code segment}, and only objects that become idle are ever merged.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.
+  private void moveChainIfAging(long tid, long oid, long baseAddress, Segment segment) {
+    Segment previousSegment = store.segments.getSegmentById(store.index.getChainSegmentId(oid));
+    if (previousSegment.aging && previousSegment.sealed) {
+      segment.liveBytes++;
+      store.index.putChain(oid, segment.id, baseAddress);
+      previousSegment.retainUntil(tid);
+      previousSegment.liveBytes--;
+    }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // The write lock admits one writer.

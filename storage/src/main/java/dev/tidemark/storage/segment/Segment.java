@@ -17,7 +17,8 @@ final class Segment {
    * What a checkpoint stores about a segment.
    *
    * @param liveBytes the rounded size of the current records and of the bases of current patches;
-   *     in a segment of patches, the number of current chains that start here
+   *     in a segment of patches, the number of current chains whose oldest needed patch is here or
+   *     later
    * @param supersededTid the last commit that superseded one of its records or chains
    */
   record State(
@@ -42,6 +43,9 @@ final class Segment {
 
   /** Whether a compaction pass left damaged records behind, so that another would be useless. */
   volatile boolean damaged;
+
+  /** Whether the {@link MergeScheduler} asks new deltas to move their chains out of it. */
+  volatile boolean aging;
 
   /** Whether a {@link HistoryPacker} has examined or written it. */
   volatile boolean examinedForPacking;

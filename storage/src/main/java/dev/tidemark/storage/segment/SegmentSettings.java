@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param bufferBytes the size of each writer's ring buffer; a multiple of the memory page size
  * @param chunkBytes the unit of file writes and write-back
  * @param spareLifetime how long the file of a deleted segment is kept for reuse
- * @param maxChainAge the age at which a chain of patches is replaced with a whole record
+ * @param maxChainAge the age of a segment of patches by which its chains have ended or moved
  */
 public record SegmentSettings(
     double garbageRatio,

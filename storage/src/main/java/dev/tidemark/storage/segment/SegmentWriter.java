@@ -125,6 +125,10 @@ final class SegmentWriter implements AutoCloseable {
     return table.getSpareFiles().takeFile(path);
   }
 
+  long getAppendedPosition() {
+    return appendedPosition;
+  }
+
   long getWrittenPosition() {
     return writtenPosition;
   }

@@ -28,6 +28,9 @@ final class VersionReader {
   /** {@code header} is null if it is unreadable, or if there is no record. */
   private record Location(long address, @Nullable RecordHeader header, long endTid) {}
 
+  /** A record's header, and the whole envelope of its version. */
+  record StoredVersion(RecordHeader header, byte[] envelope) {}
+
   private final StoreState store;
 
   VersionReader(StoreState store) {
@@ -221,15 +224,17 @@ final class VersionReader {
     }
   }
 
-  /** Returns the last whole version of {@code oid}, or null unless it is intact and in memory. */
-  @Nullable Version readResidentBase(long oid) {
+  /**
+   * Returns null for a delete, and for a record that is damaged or, unless {@code blocking}, not in
+   * memory.
+   */
+  @Nullable StoredVersion readStoredVersion(long address, long oid, boolean blocking) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment bytes = readRecord(store.index.getWholeAddress(oid), true, false, arena);
+      LongFunction<MemorySegment> records = other -> readRecord(other, true, blocking, arena);
+      MemorySegment bytes = records.apply(address);
       RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
-      byte[] envelope = header == null ? null : header.readPayload(bytes, 0);
-      return header == null || envelope == null
-          ? null
-          : new Version(oid, header.tid(), Version.OPEN, envelope);
+      byte[] envelope = header == null ? null : decodeEnvelope(address, header, bytes, records);
+      return header == null || envelope == null ? null : new StoredVersion(header, envelope);
     }
   }
 
