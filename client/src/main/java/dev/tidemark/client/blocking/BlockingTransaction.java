@@ -296,16 +296,20 @@ public final class BlockingTransaction extends BlockingReadTransaction
 
   @Override
   public void markAsRemoteAttempt(long snapshotTid) {
-    if (plainAttempt != null) {
-      plainAttempt.markAsRemote(snapshotTid);
+    try (var _ = enterCall()) {
+      if (plainAttempt != null) {
+        plainAttempt.markAsRemote(snapshotTid);
+      }
     }
   }
 
   @Override
   public long @Nullable [] findRetryChangedOids() {
-    BlockingReservation reservation =
-        plainAttempt == null ? null : plainAttempt.findRetryReservation();
-    return reservation == null ? null : reservation.getChangedOids();
+    try (var _ = enterCall()) {
+      BlockingReservation reservation =
+          plainAttempt == null ? null : plainAttempt.findRetryReservation();
+      return reservation == null ? null : reservation.getChangedOids();
+    }
   }
 
   @Override
