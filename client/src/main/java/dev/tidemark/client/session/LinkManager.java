@@ -124,6 +124,7 @@ public final class LinkManager {
     if (state instanceof CatchingUp) {
       state = new Serving(link);
       servers.recordSuccess(link.address);
+      rebalancer.recordVerification(link.address);
       if (verification == null || nowNanos - disconnectNanos > MIN_OUTAGE_NANOS) {
         rebalancer.scheduleEarlyRound();
       }

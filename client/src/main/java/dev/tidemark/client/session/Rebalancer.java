@@ -42,6 +42,14 @@ final class Rebalancer {
   /** The mean delay of the first round after a connection that may lead to a poor server. */
   static final long EARLY_ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The mean delay between attempts to return to a preferred server, after leaving it once. */
+  private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A server that refuses this many attempts is left to the regular rounds. */
+  private static final int MAX_RETURN_ATTEMPT_COUNT = 45;
+
+  private static final int MAX_DEPARTURE_COUNT = 5;
+
   private final Session session;
   private final ServerSelector servers;
   private final ClusterBinding binding;
@@ -53,6 +61,11 @@ final class Rebalancer {
   private int failoverAttemptCount;
   private @Nullable Link degradedLink;
   private long adviceNanos;
+  private int remainingReturnCount;
+  private boolean returnScheduled;
+
+  /** The recent connections to other than the preferred server. Each doubles the return delay. */
+  private int departureCount;
 
   /** A read may be as slow on every server, and each move starts it again. */
   private long nextReadFailoverNanos;
@@ -77,7 +90,47 @@ final class Rebalancer {
   }
 
   void start() {
-    scheduleRound(intervalNanos, this::start);
+    scheduleRound(
+        intervalNanos,
+        () -> {
+          departureCount /= 2;
+          start();
+        });
+  }
+
+  /**
+   * Notes that the server at {@code address} has verified the client. Clients that a fault or an
+   * overload has moved would otherwise keep one server overloaded for minutes.
+   */
+  void recordVerification(String address) {
+    if (intervalNanos > 0 && servers.hasPreferred(address)) {
+      departureCount = Math.min(departureCount + 1, MAX_DEPARTURE_COUNT);
+      remainingReturnCount = MAX_RETURN_ATTEMPT_COUNT;
+      scheduleReturn();
+    } else {
+      remainingReturnCount = 0;
+    }
+  }
+
+  private void scheduleReturn() {
+    long meanDelayNanos = RETURN_DELAY_NANOS << Math.max(0, departureCount - 1);
+    if (!returnScheduled && meanDelayNanos < intervalNanos) {
+      returnScheduled = true;
+      session.schedule(drawDelayNanos(meanDelayNanos), this::attemptReturn);
+    }
+  }
+
+  private void attemptReturn() {
+    returnScheduled = false;
+    if (remainingReturnCount > 0) {
+      remainingReturnCount--;
+      probePreferredServer();
+      scheduleReturn();
+    }
+  }
+
+  private long drawDelayNanos(long meanNanos) {
+    return meanNanos / 2 + session.random.nextLong(meanNanos);
   }
 
   /**
@@ -179,6 +232,8 @@ final class Rebalancer {
   }
 
   void stop() {
+    // An OutOfMemoryError discards the timers.
+    returnScheduled = false;
     cancelAttempt();
     roundTripProbes.forEach(RoundTripProbe::cancel);
   }
@@ -186,7 +241,7 @@ final class Rebalancer {
   private void scheduleRound(long meanDelayNanos, Runnable nextAction) {
     if (intervalNanos > 0) {
       session.schedule(
-          meanDelayNanos / 2 + session.random.nextLong(meanDelayNanos),
+          drawDelayNanos(meanDelayNanos),
           () -> {
             runRound();
             nextAction.run();

@@ -92,6 +92,11 @@ final class ServerSelector {
     return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }
 
+  /** Returns whether another server ranks above {@code address}. */
+  boolean hasPreferred(String address) {
+    return !listByPreference().getFirst().equals(address);
+  }
+
   /** Returns the servers other than {@code address} in turn, or null if there is none. */
   @Nullable String findAlternative(String address, int attemptIndex) {
     List<String> others = new ArrayList<>(listByPreference());

@@ -116,6 +116,35 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
+  void clientTriesItsPreferredServerEveryFewSecondsAfterLeavingIt() {
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    String preferredAddress = server.getRemoteAddress();
+    reconnect();
+
+    for (int count = 0; count < 10; count++) {
+      ScriptedConnection probe = findProbe(Duration.ofSeconds(8));
+      assertThat(probe).isNotNull();
+      assertThat(probe.getRemoteAddress()).isEqualTo(preferredAddress);
+      probe.push(new Message.Degraded());
+    }
+  }
+
+  @Test
+  void clientReturnsLessOftenToAServerThatItKeepsLeaving() {
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    long startNanos = scheduler.getNanos();
+
+    for (int count = 0; count < 8; count++) {
+      reconnect();
+      welcomeProbe(awaitProbe(), IDENTITY);
+      welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
+      server.answerLastPing();
+    }
+
+    assertThat(Duration.ofNanos(scheduler.getNanos() - startNanos)).isGreaterThan(INTERVAL);
+  }
+
+  @Test
   void loadMovesFromAPausedServerAsSoonAsAnotherIsCurrent() {
     ScriptedConnection paused = server;
     var load = begin().load(X);

@@ -1,13 +1,8 @@
 package dev.tidemark.replication.microraft;
 
-/**
- * Times one message at a time to a follower and back, which involves no disk. It times only
- * messages with little data ahead of them, so a large commit is no sign of a bad link.
- */
+/** Times one message at a time to a follower and back, which involves no disk. */
 final class LinkTimer {
-  private static final int MAX_QUEUED_BYTES = 16 << 10;
-
-  private long lastSerial;
+  private final long maxQueuedBytes;
 
   /** The message that is being timed, or 0. */
   private long timedSerial;
@@ -16,14 +11,17 @@ final class LinkTimer {
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long maxRoundTripNanos;
 
-  /** Returns the serial of a message that leaves now, and is the last of {@code queuedBytes}. */
-  long recordSend(long nowNanos, long queuedBytes) {
-    lastSerial++;
-    if (timedSerial == 0 && queuedBytes <= MAX_QUEUED_BYTES) {
-      timedSerial = lastSerial;
+  /** Times only messages that leave with at most {@code maxQueuedBytes} unacknowledged. */
+  LinkTimer(long maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  /** Notes the message {@code serial}, which leaves now and is the last of {@code queuedBytes}. */
+  void recordSend(long serial, long nowNanos, long queuedBytes) {
+    if (timedSerial == 0 && queuedBytes <= maxQueuedBytes) {
+      timedSerial = serial;
       sendNanos = nowNanos;
     }
-    return lastSerial;
   }
 
   void recordEcho(long serial, long nowNanos) {

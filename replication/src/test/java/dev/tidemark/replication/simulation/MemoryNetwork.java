@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class MemoryNetwork {
   private final List<Endpoint> openEndpoints = new ArrayList<>();
   private Set<Integer> partitionedIds = Set.of();
   private Set<Integer> delayedRequesterIds = Set.of();
+  private final Map<Integer, Long> delayNanosByAcceptorId = new HashMap<>();
   private long nanosPerByte;
 
   MemoryNetwork(EventQueue events) {
@@ -52,6 +54,11 @@ public final class MemoryNetwork {
   /** Limits each connection in each direction. */
   public void limitBandwidth(long bytesPerSecond) {
     nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+  }
+
+  /** Adds {@code delay} to each request that {@code memberId} receives, but not to its replies. */
+  public void setRequestDelay(int memberId, Duration delay) {
+    delayNanosByAcceptorId.put(memberId, delay.toNanos());
   }
 
   /** Closes the connections that others have opened, and discards the bytes in transit. */
@@ -184,8 +191,10 @@ public final class MemoryNetwork {
     }
 
     private void receiveFrame(byte @Nullable [] bytes) {
+      long delayNanos =
+          port.member.id() == acceptorId ? delayNanosByAcceptorId.getOrDefault(acceptorId, 0L) : 0;
       lastArrivalNanos =
-          Math.max(lastArrivalNanos, events.getNanos() + drawLatencyNanos())
+          Math.max(lastArrivalNanos, events.getNanos() + drawLatencyNanos() + delayNanos)
               + (bytes == null ? 0 : bytes.length * nanosPerByte);
       incomingFrames.add(new Frame(bytes, lastArrivalNanos));
       scheduleDelivery();

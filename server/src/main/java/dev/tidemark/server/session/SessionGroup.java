@@ -188,7 +188,10 @@ public final class SessionGroup {
     awaitingBarrier.forEach(client -> client.sendKeepAliveIfWaiting(TICK_NANOS / 2));
     clients.forEach(ClientSession::sendProgressIfReading);
     long nowNanos = scheduler.getNanos();
-    clients.forEach(client -> client.activity.sampleIfDue(nowNanos));
+    for (ClientSession client : clients) {
+      client.activity.sampleIfDue(nowNanos);
+      context.counters().clientSentBytes.add(client.activity.takeSentBytes());
+    }
     pinnedTid =
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =
