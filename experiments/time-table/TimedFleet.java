@@ -1,6 +1,7 @@
 import dev.tidemark.benchmark.driver.Driver;
 import dev.tidemark.benchmark.driver.DriverClient;
 import dev.tidemark.benchmark.driver.Snapshot;
+import dev.tidemark.benchmark.driver.TidemarkDriver;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.LoadGenerator;
 import dev.tidemark.benchmark.load.LoadTarget;
@@ -12,8 +13,11 @@ import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.benchmark.workload.Workload;
+import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TransactionStatistics;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.testkit.checker.HistoryRecorder;
 import java.io.BufferedOutputStream;
@@ -30,7 +34,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -41,7 +49,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>Arguments: SERVERS CACHE_DIRECTORY RECORD_DIRECTORY CLIENT_COUNT PART_COUNT PART_INDEX
  * START_EPOCH_SECONDS STEP..., where a step is SCALE:START_SECONDS:END_SECONDS after the start. The
- * first step is the warm-up.
+ * first step is the warm-up. TIDEMARK_CERTIFICATES enables TLS.
  */
 public final class TimedFleet {
   private record PartResult(
@@ -49,7 +57,9 @@ public final class TimedFleet {
 
   private static final long SEED = 1;
   private static final int MAX_IN_FLIGHT = 50_000;
-  private static final int RECORD_BYTES = 14 * Integer.BYTES;
+  private static final int MAX_CONNECT_ATTEMPTS = 5;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int RECORD_BYTES = 15 * Integer.BYTES;
   private static final ThreadLocal<Snapshot> LAST_SNAPSHOT = new ThreadLocal<>();
 
   private static Instant startTime;
@@ -61,9 +71,18 @@ public final class TimedFleet {
     int partIndex = Integer.parseInt(arguments[5]);
     startTime = Instant.ofEpochSecond(Long.parseLong(arguments[6]));
     Path partDirectory = Files.createDirectories(Path.of(arguments[2], "part-" + partIndex));
-    Driver plainDriver = Drivers.createForServers(arguments[0], Path.of(arguments[1]));
-    Driver driver = (name, cacheBytes) -> captureSnapshots(plainDriver.connect(name, cacheBytes));
-    Dataset dataset = Population.requireDataset(plainDriver);
+    String certificates = System.getenv("TIDEMARK_CERTIFICATES");
+    Driver plainDriver =
+        Drivers.createForServers(
+            arguments[0], certificates == null ? null : Path.of(certificates), Path.of(arguments[1]));
+    Map<String, TidemarkClient> clientsByName = new ConcurrentHashMap<>();
+    Driver driver =
+        (name, cacheBytes) -> {
+          DriverClient client = connectWithRetries(() -> plainDriver.connect(name, cacheBytes));
+          clientsByName.put(name, TidemarkDriver.getClient(client));
+          return captureSnapshots(client);
+        };
+    Dataset dataset = connectWithRetries(() -> Population.requireDataset(plainDriver));
     long cacheBytes = Fleet.getDefaultCacheBytes(dataset.computeTotalBytes());
     Workload workload =
         new VandelWorkload(dataset, SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
@@ -80,6 +99,7 @@ public final class TimedFleet {
       printLine("end connect");
       fleet.warmCaches(workload, SEED, TimedFleet::printLine);
       printLine("end fill");
+      Thread.ofPlatform().daemon().start(() -> logVerifications(clientsByName));
       LoadTarget target =
           new TimedLoad(new PlannedLoad(fleet, workload, TransactionType::getRate), output);
       LoadGenerator generator =
@@ -100,11 +120,45 @@ public final class TimedFleet {
           measurements.add(measurement);
         }
       }
+      clientsByName.forEach(
+          (name, client) ->
+              printLine("resets " + name + " " + client.getStatistics().cacheResetCount()));
     }
     Files.write(
         partDirectory.resolve("result.json"),
         Json.encode(new PartResult(1, partIndex, partCount, measurements)));
     printLine("end close");
+  }
+
+  /** Hundreds of JVMs that start together on one machine can exceed the connection timeout. */
+  private static <T> T connectWithRetries(Supplier<T> attempt) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attempt.get();
+      } catch (UnavailableException | DriverClient.NotSavedException e) {
+        printLine("connection attempt " + attemptCount + " failed: " + e.getMessage());
+        if (attemptCount == MAX_CONNECT_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Prints the time of each client's reconnections, in seconds after the start. */
+  private static void logVerifications(Map<String, TidemarkClient> clientsByName) {
+    Map<String, Long> countsByName = new HashMap<>();
+    while (true) {
+      clientsByName.forEach(
+          (name, client) -> {
+            ClientStatistics statistics = client.getStatistics();
+            Long previousCount = countsByName.put(name, statistics.reconnectionCount());
+            if (previousCount != null && previousCount != statistics.reconnectionCount()) {
+              Duration time = Duration.between(startTime, statistics.lastVerificationTime());
+              printLine("verified " + name + " " + time.toMillis() / 1e3);
+            }
+          });
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Returns a client that stores each attempt's snapshot in {@link #LAST_SNAPSHOT}. */
@@ -161,15 +215,15 @@ public final class TimedFleet {
           result = task.get();
           return result;
         } finally {
-          writeRecord(type, result, System.nanoTime() - startNanos);
+          writeRecord(type, slot, result, System.nanoTime() - startNanos);
         }
       };
     }
 
     /** Writes the columns that COLUMNS in summarize_run.py names. A failure has a null result. */
-    private void writeRecord(TransactionType type, Result result, long elapsedNanos) {
+    private void writeRecord(TransactionType type, int slot, Result result, long elapsedNanos) {
       ByteBuffer buffer = ByteBuffer.allocate(RECORD_BYTES);
-      buffer.putInt(stepIndex).putInt(type.ordinal());
+      buffer.putInt(getClientIndex(slot)).putInt(stepIndex).putInt(type.ordinal());
       buffer.putInt((int) (System.currentTimeMillis() - startTime.toEpochMilli()));
       buffer.putInt(result == null ? 0 : result.loadCount()).putInt((int) (elapsedNanos / 1000));
       try {

@@ -1,10 +1,13 @@
 """Prints the cumulative counters of this host and one JVM each second, as lines of JSON.
 
-Usage: sample_host.py PID [METRICS_URL]. Exits when PID has exited.
+Usage: sample_host.py PID [METRICS_URL]. Exits when PID has exited. An https URL needs
+TIDEMARK_CERTIFICATES.
 """
 
 import json
+import os
 import re
+import ssl
 import sys
 import time
 import urllib.request
@@ -31,7 +34,7 @@ def read_counters(pid: str) -> dict[str, float]:
     for row in read_rows("/proc/net/dev")[2:]:
         counters[f"net.{row[0]}received"], counters[f"net.{row[0]}sent"] = int(row[1]), int(row[9])
     names, values = (row for row in read_rows("/proc/net/snmp") if row[0] == "Tcp:")
-    for name in ["OutSegs", "RetransSegs"]:
+    for name in ["OutSegs", "RetransSegs", "PassiveOpens", "CurrEstab"]:
         counters[f"tcp.{name}"] = int(values[names.index(name)])
     for resource in ["cpu", "io"]:
         total = read_rows(f"/proc/pressure/{resource}")[0][-1]
@@ -49,8 +52,17 @@ def add_thread_times(pid: str, previous: dict[str, int], totals: dict[str, float
             previous[task.name] = nanos
 
 
-def read_metrics(url: str) -> dict[str, float]:
-    with suppress(OSError), urllib.request.urlopen(url, timeout=2) as response:
+def create_tls_context() -> ssl.SSLContext | None:
+    directory = os.environ.get("TIDEMARK_CERTIFICATES")
+    if directory is None:
+        return None
+    context = ssl.create_default_context(cafile=f"{directory}/ca.crt")
+    context.load_cert_chain(f"{directory}/tls.crt", f"{directory}/tls.key")
+    return context
+
+
+def read_metrics(url: str, context: ssl.SSLContext | None) -> dict[str, float]:
+    with suppress(OSError), urllib.request.urlopen(url, timeout=2, context=context) as response:
         lines = response.read().decode().splitlines()
         pairs = (line.rsplit(" ", 1) for line in lines if line.startswith("tidemark_"))
         return {name: float(value) for name, value in pairs}
@@ -59,6 +71,7 @@ def read_metrics(url: str) -> dict[str, float]:
 
 def main() -> None:
     pid = sys.argv[1]
+    context = create_tls_context()
     previous: dict[str, int] = {}
     thread_totals: dict[str, float] = {}
     with suppress(FileNotFoundError, ProcessLookupError):
@@ -66,7 +79,7 @@ def main() -> None:
             sample = read_counters(pid)
             add_thread_times(pid, previous, thread_totals)
             for url in sys.argv[2:]:
-                sample |= read_metrics(url)
+                sample |= read_metrics(url, context)
             print(json.dumps(sample | thread_totals), flush=True)
             time.sleep(1 - time.time() % 1)
 
