@@ -63,6 +63,7 @@ final class MessageDispatcher implements ConnectionHandler {
       link.recordChunk(requestId);
     } else if (session.isCurrent(link)) {
       session.heartbeat.recordOrderedTransferProgress();
+      session.firstCatchUp.recordProgress(link);
     }
   }
 
@@ -84,8 +85,10 @@ final class MessageDispatcher implements ConnectionHandler {
   private void handleStreamMessage(Message message) {
     SessionState state = links.getState();
     switch (message) {
-      case Invalidations batch when !(state instanceof Verifying) ->
-          session.watermark.applyInvalidations(batch, link.fills);
+      case Invalidations batch when !(state instanceof Verifying) -> {
+        session.watermark.applyInvalidations(batch, link.fills);
+        session.firstCatchUp.recordProgress(link);
+      }
       case Message.Fetched pushed when state instanceof Serving -> {
         session.counters.pushedVersions.add(pushed.versions().size());
         UnnamedVersions.install(session, link, pushed.publishedTid(), pushed.versions());
@@ -94,8 +97,10 @@ final class MessageDispatcher implements ConnectionHandler {
           session.preloader.acceptOids(announcement);
       case Pong pong when !(state instanceof Verifying) && session.heartbeat.wasSent(pong) ->
           links.acceptPong(link, pong);
-      case ChangeSummary part when state instanceof CatchingUp ->
-          session.watermark.applySummaryPart(part);
+      case ChangeSummary part when state instanceof CatchingUp -> {
+        session.watermark.applySummaryPart(part);
+        session.firstCatchUp.recordSummaryPart(link, part);
+      }
       case Welcome welcome when state instanceof Verifying -> links.acceptWelcome(link, welcome);
       case KeepAlive _ -> {}
       case Message.Degraded _ -> links.recordDegraded(link);

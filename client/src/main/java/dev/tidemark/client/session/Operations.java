@@ -101,6 +101,15 @@ public final class Operations {
     return reads;
   }
 
+  /** Lets no unfinished operation time out before {@code minDeadlineNanos}. */
+  void postponeDeadlines(long minDeadlineNanos) {
+    for (Operation<?> operation : unfinished) {
+      if (minDeadlineNanos - operation.deadlineNanos > 0) {
+        operation.deadlineNanos = minDeadlineNanos;
+      }
+    }
+  }
+
   void expire(long nowNanos) {
     if (unfinished.isEmpty()) {
       return;

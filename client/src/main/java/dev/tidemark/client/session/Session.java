@@ -53,6 +53,7 @@ public final class Session {
   public final Lease lease;
   final LinkManager links;
   final ErrorRecovery recovery = new ErrorRecovery(this);
+  final FirstCatchUp firstCatchUp = new FirstCatchUp(this);
 
   /** The OIDs of the unfinished prefetches. */
   public int prefetchedOidCount;
