@@ -8,6 +8,7 @@ import dev.tidemark.transport.Addresses;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
 import dev.tidemark.transport.Connector;
+import dev.tidemark.transport.tls.HandshakeExecutor;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,11 +44,16 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final String HANDSHAKE_OVERLOAD_REASON =
+      "too many TLS handshakes are queued; the client will try again";
+
   /** So many connections above the limit may wait to be told the reason. Others just close. */
   static final int MAX_EXCESS_CONNECTIONS = 16;
 
   /** So many connections of other members are served above the limit. */
   private static final int MAX_EXCESS_MEMBER_CONNECTIONS = 64;
+
+  private static final int MAX_HANDSHAKE_THREADS = 16;
 
   private final String threadName;
   private final Duration stallTimeout;
@@ -58,6 +64,10 @@ public final class ServerTransport implements Connector, AutoCloseable {
   private final ExecutorService resolverExecutor =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("tidemark-resolver", task));
 
+  private final HandshakePool handshakes =
+      new HandshakePool(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MAX_HANDSHAKE_THREADS),
+          System::nanoTime);
   private final WindowPool pool = WindowPool.createForHeap(Runtime.getRuntime().maxMemory());
   private final Map<ServerEventLoop, ConnectionSettings> settingsByLoop = new HashMap<>();
 
@@ -147,6 +157,9 @@ public final class ServerTransport implements Connector, AutoCloseable {
       @Nullable PortAccess access,
       int maxConnections,
       Function<Connection, ConnectionHandler> acceptor) {
+    if (access != null && access.credentials() != null) {
+      handshakes.startThreads();
+    }
     Admission regular =
         new Admission(
             new Semaphore(maxConnections),
@@ -190,6 +203,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
     listeners.forEach(SocketListener::close);
     loops.forEach(ServerEventLoop::requestClose);
     resolverExecutor.shutdownNow();
+    handshakes.close();
     DaemonThreads.joinThreads(
         loops.stream().map(ServerEventLoop::getThread).toList(), CLOSE_TIMEOUT);
   }
@@ -230,11 +244,23 @@ public final class ServerTransport implements Connector, AutoCloseable {
       // The certificate files can block, so they stay off the event loop.
       var engine = credentials == null ? null : credentials.createServerEngine();
       PolledSocket socket = loop.adopt(channel, connection::handleReadiness);
-      loop.execute(() -> connection.start(socket, engine));
+      loop.execute(() -> connection.start(socket, engine, createExecutor(connection)));
     } catch (IOException _) {
       permit.releasePermit(); // The transport or the connection is already closed.
     }
     return true;
+  }
+
+  private HandshakeExecutor createExecutor(SocketConnection connection) {
+    Scheduler loop = connection.getScheduler();
+    return (task, isUrgent) ->
+        handshakes.submitTask(
+            () -> {
+              task.run();
+              loop.execute(connection::resumeHandshake);
+            },
+            isUrgent,
+            () -> loop.execute(() -> connection.abort(HANDSHAKE_OVERLOAD_REASON)));
   }
 
   private static Admission createRefusal(Semaphore permits, String reason) {
@@ -266,6 +292,7 @@ public final class ServerTransport implements Connector, AutoCloseable {
     long dueNanos = nextRefusalLogNanos.get();
     long nowNanos = System.nanoTime();
     if ((reason.startsWith(ConnectionHandler.TLS_FAILURE_PREFIX)
+            || reason.equals(HANDSHAKE_OVERLOAD_REASON)
             || reason.equals(ConnectionMemory.EVICTION_REASON))
         && nowNanos - dueNanos >= 0
         && nextRefusalLogNanos.compareAndSet(dueNanos, nowNanos + REFUSAL_LOG_INTERVAL_NANOS)) {

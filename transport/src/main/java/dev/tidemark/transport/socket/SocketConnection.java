@@ -14,6 +14,7 @@ import dev.tidemark.protocol.wire.MalformedFrameException;
 import dev.tidemark.protocol.wire.Preamble;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
+import dev.tidemark.transport.tls.HandshakeExecutor;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.io.IOException;
@@ -116,8 +117,14 @@ public final class SocketConnection implements Connection {
 
   /** Takes over a connected socket that has no interest set, with TLS unless the engine is null. */
   public void start(PolledSocket connected, @Nullable SSLEngine engine) {
+    start(connected, engine, null);
+  }
+
+  /** After each of its tasks, {@code executor} must schedule {@link #resumeHandshake}. */
+  void start(
+      PolledSocket connected, @Nullable SSLEngine engine, @Nullable HandshakeExecutor executor) {
     try {
-      stream.start(connected, engine);
+      stream.start(connected, engine, executor);
     } catch (SSLException failure) {
       abort(describeFailure(failure));
     }
@@ -139,6 +146,11 @@ public final class SocketConnection implements Connection {
     if (!polledByCaller) {
       readInput();
     }
+    updateInterest();
+  }
+
+  void resumeHandshake() {
+    readInput();
     updateInterest();
   }
 
@@ -388,7 +400,7 @@ public final class SocketConnection implements Connection {
         abort(
             preambleReceived
                 ? "Closed by the remote end"
-                : "Closed by the remote end before its preamble; it may require TLS or be at its connection limit");
+                : "Closed by the remote end before its preamble; it may require TLS, be overloaded, or be at its connection limit");
         return;
       }
       turnBytes += byteCount;

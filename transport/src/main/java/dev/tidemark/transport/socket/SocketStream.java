@@ -2,6 +2,7 @@ package dev.tidemark.transport.socket;
 
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.transport.tls.CertificateRoles;
+import dev.tidemark.transport.tls.HandshakeExecutor;
 import dev.tidemark.transport.tls.Revocations;
 import dev.tidemark.transport.tls.Role;
 import dev.tidemark.transport.tls.TlsCredentials;
@@ -42,10 +43,12 @@ final class SocketStream {
     output = new FrameWriter(settings.outputBuffers());
   }
 
-  void start(PolledSocket connected, @Nullable SSLEngine engine) throws SSLException {
+  void start(
+      PolledSocket connected, @Nullable SSLEngine engine, @Nullable HandshakeExecutor executor)
+      throws SSLException {
     socket = connected;
     handshaking = engine != null;
-    tls = engine == null ? null : new TlsStream(connected, engine);
+    tls = engine == null ? null : new TlsStream(connected, engine, executor);
   }
 
   boolean isStarted() {
@@ -122,7 +125,8 @@ final class SocketStream {
     }
   }
 
-  void updateInterest(boolean readable) throws IOException {
+  void updateInterest(boolean reading) throws IOException {
+    boolean readable = reading && (tls == null || !tls.hasPendingTask());
     PolledSocket current = socket;
     if (current != null && (readable != readInterest || full != writeInterest)) {
       readInterest = readable;

@@ -43,7 +43,7 @@ final class ServerCertificateChecks {
     String host = clientAddress.getHostString();
     try {
       runHandshake(
-          TlsEngines.createClientEngine(context, host, clientAddress.getPort()),
+          TlsEngines.createClientEngine(context, host, clientAddress.getPort(), Role.SERVER),
           TlsEngines.createServerEngine(context));
     } catch (SSLException refusal) {
       throw new CertificateException(

@@ -137,7 +137,7 @@ public final class TlsCredentials {
 
   /** Returns the engine for a connection to {@code host}, whose name it verifies. */
   public SSLEngine createClientEngine(String host, int port) {
-    return TlsEngines.createClientEngine(getEngineContext(), host, port);
+    return TlsEngines.createClientEngine(getEngineContext(), host, port, getRole());
   }
 
   /** Returns the engine for an accepted connection, which requires a certificate. */

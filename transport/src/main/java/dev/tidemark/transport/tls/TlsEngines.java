@@ -1,5 +1,7 @@
 package dev.tidemark.transport.tls;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,7 +18,21 @@ final class TlsEngines {
 
   private static final int CLIENT_SESSION_COUNT = 8;
 
+  /** Servers and administrators offer this application protocol, which no server selects. */
+  private static final String PRIVILEGED_PROTOCOL = "tidemark-privileged";
+
   private TlsEngines() {}
+
+  /**
+   * Returns whether the remaining bytes of a ClientHello offer {@link #PRIVILEGED_PROTOCOL}. The
+   * engine reports protocols only from the task whose priority this decides.
+   */
+  static boolean claimsPrivilege(ByteBuffer clientHello) {
+    return StandardCharsets.ISO_8859_1
+        .decode(clientHello.duplicate())
+        .toString()
+        .contains(PRIVILEGED_PROTOCOL);
+  }
 
   static SSLContext createContext(Supplier<TlsMaterial> source, Role minimumClientRole) {
     try {
@@ -35,11 +51,14 @@ final class TlsEngines {
     }
   }
 
-  static SSLEngine createClientEngine(SSLContext context, String host, int port) {
+  static SSLEngine createClientEngine(SSLContext context, String host, int port, Role role) {
     SSLEngine engine = context.createSSLEngine(host, port);
     engine.setUseClientMode(true);
     SSLParameters parameters = createParameters(engine);
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    if (role.includes(Role.ADMIN)) {
+      parameters.setApplicationProtocols(new String[] {PRIVILEGED_PROTOCOL});
+    }
     engine.setSSLParameters(parameters);
     return engine;
   }

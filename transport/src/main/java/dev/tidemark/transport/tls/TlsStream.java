@@ -9,10 +9,12 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS over a non-blocking channel. Reads and writes both advance the handshake, and neither blocks.
- * One thread uses it at a time.
+ * One thread uses it at a time. While a {@link HandshakeExecutor} has a task, both transfer
+ * nothing, because the task holds the engine's lock.
  */
 public final class TlsStream implements ByteChannel {
   private static final byte ALERT_RECORD_TYPE = 21;
@@ -23,6 +25,7 @@ public final class TlsStream implements ByteChannel {
 
   private final ByteChannel channel;
   private final SSLEngine engine;
+  private final @Nullable HandshakeExecutor executor;
   private final ByteBuffer emptyBuffer = ByteBuffer.allocate(0);
 
   private final int packetBytes;
@@ -34,10 +37,19 @@ public final class TlsStream implements ByteChannel {
   private ByteBuffer encryptedOutput = ByteBuffer.allocate(0);
   private ByteBuffer decryptedInput = ByteBuffer.allocate(0);
   private boolean firstByteChecked;
-  private boolean engineFailed;
+  private boolean nextTaskUrgent;
+  private volatile boolean taskPending;
+  private volatile @Nullable Throwable taskFailure;
   private int unansweredRecordCount;
 
   public TlsStream(ByteChannel channel, SSLEngine engine) throws SSLException {
+    this(channel, engine, null);
+  }
+
+  /** Without an {@code executor}, the handshake's tasks run within reads and writes. */
+  public TlsStream(ByteChannel channel, SSLEngine engine, @Nullable HandshakeExecutor executor)
+      throws SSLException {
+    this.executor = executor;
     this.channel = channel;
     this.engine = engine;
     packetBytes = engine.getSession().getPacketBufferSize();
@@ -66,14 +78,22 @@ public final class TlsStream implements ByteChannel {
     return encryptedOutput.hasRemaining();
   }
 
-  /** Unless it fills {@code destination}, no complete record remains buffered here. */
+  /** Returns whether the handshake waits for its executor, and not for the channel. */
+  public boolean hasPendingTask() {
+    return taskPending;
+  }
+
+  /**
+   * Unless it fills {@code destination} or submits a task, no complete record remains buffered
+   * here.
+   */
   @Override
   public int read(ByteBuffer destination) throws IOException {
     int byteCount = 0;
     boolean channelDrained = false;
     while (true) {
       byteCount += ByteBuffers.transferBytes(decryptedInput, destination, Integer.MAX_VALUE);
-      if (!destination.hasRemaining()) {
+      if (!destination.hasRemaining() || !advanceHandshake()) {
         return byteCount;
       }
       if (engine.isInboundDone()) {
@@ -93,9 +113,8 @@ public final class TlsStream implements ByteChannel {
   @Override
   public int write(ByteBuffer source) throws IOException {
     int startPosition = source.position();
-    advanceHandshake();
-    boolean progress = true;
-    while (progress && flushOutput() && source.hasRemaining()) {
+    boolean progress = advanceHandshake();
+    while (flushOutput() && progress && source.hasRemaining()) {
       progress = encryptRecord(source);
     }
     return source.position() - startPosition;
@@ -110,7 +129,7 @@ public final class TlsStream implements ByteChannel {
   @Override
   public void close() throws IOException {
     try (channel) {
-      if (engineFailed) {
+      if (taskPending || taskFailure != null) {
         return;
       }
       engine.closeOutbound();
@@ -141,9 +160,11 @@ public final class TlsStream implements ByteChannel {
 
   /** Returns whether a record was consumed. Requires {@code decryptedInput} to be empty. */
   private boolean decryptRecord() throws IOException {
-    advanceHandshake();
     if (!encryptedInput.hasRemaining()) {
       return false;
+    }
+    if (executor != null && !nextTaskUrgent) {
+      nextTaskUrgent = TlsEngines.claimsPrivilege(encryptedInput);
     }
     boolean replyBlocked =
         hasPendingOutput() && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
@@ -177,18 +198,33 @@ public final class TlsStream implements ByteChannel {
     }
   }
 
-  private void advanceHandshake() throws IOException {
-    while (true) {
+  /** Returns false if the engine is not usable until a pending task has ended. */
+  private boolean advanceHandshake() throws IOException {
+    while (!taskPending) {
+      if (taskFailure != null) {
+        throw new SSLException("the handshake failed", taskFailure);
+      }
       HandshakeStatus status = engine.getHandshakeStatus();
       if (status == HandshakeStatus.NEED_TASK) {
-        runDelegatedTask();
+        startTask(engine.getDelegatedTask());
       } else if (status == HandshakeStatus.NEED_WRAP
           && flushOutput()
           && encryptRecord(emptyBuffer)) {
         flushOutput();
       } else {
-        return;
+        return true;
       }
+    }
+    return false;
+  }
+
+  private void startTask(Runnable task) {
+    taskPending = true;
+    if (executor == null) {
+      runTask(task);
+    } else {
+      executor.submitTask(() -> runTask(task), nextTaskUrgent);
+      nextTaskUrgent = true;
     }
   }
 
@@ -196,12 +232,13 @@ public final class TlsStream implements ByteChannel {
    * The task parses the remote certificate, whose nesting can overflow the stack. The engine does
    * not handle an {@link Error}, and is unusable afterwards.
    */
-  private void runDelegatedTask() throws SSLException {
+  private void runTask(Runnable task) {
     try {
-      engine.getDelegatedTask().run();
+      task.run();
     } catch (RuntimeException | StackOverflowError failure) {
-      engineFailed = true;
-      throw new SSLException("the handshake failed", failure);
+      taskFailure = failure;
+    } finally {
+      taskPending = false;
     }
   }
 
