@@ -18,7 +18,7 @@ TIMELINE_SECONDS = 24
 
 def format_times(times: list[float]) -> str:
     first, half, most, last = np.percentile(times, [0, 50, 90, 100])
-    return f"{len(times)} clients; first {first:.2f}, half {half:.2f}, 90% {most:.2f}, last {last:.2f} s"
+    return f"first {first:.2f}, half {half:.2f}, 90% {most:.2f}, last {last:.2f} s of {len(times)}"
 
 
 def find_first_times(events: list[tuple[int, float]]) -> dict[int, float]:
@@ -59,7 +59,9 @@ def print_server(server: Host, end: float) -> None:
 
 def main() -> None:
     directories = sorted(Path(sys.argv[1]).iterdir())
-    restarts = {d: float((d / "restart").read_text()) for d in directories if (d / "restart").exists()}
+    restarts = {
+        d: float((d / "restart").read_text()) for d in directories if (d / "restart").exists()
+    }
     origin = min(restarts.values())
     servers = [read_host(directory, origin) for directory in restarts]
     hosts, end_arrays, verifications, reset_count = [], [], [], 0
@@ -75,13 +77,15 @@ def main() -> None:
     records, ends = np.concatenate([host.records for host in hosts]), np.concatenate(end_arrays)
     successful = records["loads"] > 0
     verified = find_first_times(verifications)
-    served = find_first_times(list(zip(records["client"][successful], ends[successful], strict=True)))
+    served = find_first_times(
+        list(zip(records["client"][successful], ends[successful], strict=True))
+    )
     commit_ends = ends[successful & (records["type"] > 0) & (ends > 0)]
     print(f"verified: {format_times(list(verified.values()))}")
     print(f"first successful transaction: {format_times(list(served.values()))}")
     print(
         f"first commit {commit_ends.min():.2f} s; {(~successful).sum()} failed of {len(records)};"
-        f" {sum(time > 0 for _, time in verifications)} reconnections; {reset_count} caches discarded"
+        f" {sum(time > 0 for _, time in verifications)} reconnections; {reset_count} cache resets"
     )
     most = float(np.percentile(list(served.values()), 90))
     for server in servers:
@@ -92,8 +96,10 @@ def main() -> None:
     print(f"  mean client host: {format_usage(totals)}")
     for client in sorted(served, key=served.__getitem__)[-5:]:
         host = next(host for host in hosts if client in host.records["client"])
-        times = sorted(round(time, 2) for other, time in verifications if other == client and time > 0)
-        print(f"  late client {client} on {host.name}: served {served[client]:.2f}, verified {times}")
+        times = sorted(
+            round(time, 2) for other, time in verifications if other == client and time > 0
+        )
+        print(f"  late: {client} on {host.name} served {served[client]:.2f}, verified {times}")
     print_timeline(records, ends, servers)
 
 
