@@ -9,7 +9,7 @@ public sealed interface Mutation {
   /** Returns the bytes that votes, the log and the store hold, or null for a {@link Delete}. */
   byte @Nullable [] envelope();
 
-  /** A mutation whose result does not depend on the previous version. A store takes only these. */
+  /** A mutation whose result does not depend on the previous version. */
   sealed interface WholeVersion extends Mutation {
     /** Returns a {@link Put}, or a {@link Delete} if {@code envelope} is null. */
     static WholeVersion fromEnvelope(long oid, byte @Nullable [] envelope) {
@@ -26,6 +26,12 @@ public sealed interface Mutation {
     }
   }
 
+  /**
+   * A version of an object as its difference from the previous one, in an envelope of the kind
+   * {@link ObjectKind#PATCH}. Only the primary creates one, for the log.
+   */
+  record Delta(long oid, byte[] envelope) implements Mutation {}
+
   /** Operations on the keys of the map whose root is {@code oid}. */
   record MapOperations(long oid, byte[] envelope) implements Mutation {
     public boolean isUncached() {
@@ -35,8 +41,13 @@ public sealed interface Mutation {
 
   /** The inverse of {@link #envelope}, whose kind selects the mutation. It must be intact. */
   static Mutation fromEnvelope(long oid, byte @Nullable [] envelope) {
-    return envelope != null && Envelope.getKind(envelope).isMapWrite()
-        ? new MapOperations(oid, envelope)
-        : WholeVersion.fromEnvelope(oid, envelope);
+    if (envelope == null) {
+      return new Delete(oid);
+    }
+    ObjectKind kind = Envelope.getKind(envelope);
+    if (kind == ObjectKind.PATCH) {
+      return new Delta(oid, envelope);
+    }
+    return kind.isMapWrite() ? new MapOperations(oid, envelope) : new Put(oid, envelope);
   }
 }

@@ -14,7 +14,7 @@ public enum ObjectKind {
   UNCACHED_NODE,
   UNCACHED_ROOT,
   UNCACHED_MAP_WRITE,
-  /** Operations on the previous version of a leaf. Only backups hold them in an envelope. */
+  /** A change to the previous version: in a backup of a leaf, and in the log of an object. */
   PATCH,
   /**
    * A part of an indexed collection: a member or the definitions. Only a vote that lists it in its

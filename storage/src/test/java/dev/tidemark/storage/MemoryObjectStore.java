@@ -2,10 +2,12 @@ package dev.tidemark.storage;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.storage.segment.DeltaCodec;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +48,11 @@ public final class MemoryObjectStore implements ObjectStore {
     for (Patch patch : changes.patches()) {
       patch.checkBase(getCurrentTid(patch.oid()));
       writes.add(new Put(patch.oid(), patch.createEnvelope(this)));
+    }
+    for (Delta delta : changes.deltas()) {
+      byte[] base = Objects.requireNonNull(load(delta.oid(), tid).envelope());
+      byte[] envelope = DeltaCodec.applyPayload(base, DeltaCodec.getPayload(delta));
+      writes.add(new Put(delta.oid(), Objects.requireNonNull(envelope)));
     }
     for (WholeVersion write : writes) {
       getVersions(write.oid()).put(tid, write);

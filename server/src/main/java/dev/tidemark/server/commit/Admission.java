@@ -2,6 +2,7 @@ package dev.tidemark.server.commit;
 
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Write;
 import dev.tidemark.protocol.wire.MessageCodec;
 import dev.tidemark.server.commit.LockStorage.StoredLocks;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
@@ -117,6 +118,13 @@ final class Admission implements AdmissionQueue.Listener {
   /** Returns the footprint of an active vote. */
   Footprint getFootprint() {
     return Objects.requireNonNull(Objects.requireNonNull(decoded).footprint());
+  }
+
+  /** Returns the writes for the log of an active vote that holds its locks. */
+  List<Write> selectLoggedWrites() {
+    return Objects.requireNonNull(decoded)
+        .deltas()
+        .replaceWrites(getFootprint().loggedWrites(), context.environment().store());
   }
 
   /** Returns the footprint of a vote that is active or small, and otherwise null. */
@@ -258,7 +266,12 @@ final class Admission implements AdmissionQueue.Listener {
         encoded == null
             ? admitted.header()
             : (PrimaryRequest) MessageCodec.decode(encoded.viewBytes());
-    DecodedRequest result = DecodedRequest.decode(message, admitted.size(), context.validation());
+    DecodedRequest result =
+        DecodedRequest.decode(
+            message,
+            admitted.size(),
+            context.validation(),
+            context.environment().log().getClusterKind());
     LockSet lockSet = result.locks();
     try {
       return new Decoding(

@@ -36,7 +36,9 @@ record ReceivedRequest(
    * @param chargedBytes the heap that this request has in the spool
    */
   @Nullable ReceivedRequest tryDecode(CommitContext context, long ownerId, long chargedBytes) {
-    DecodedRequest result = DecodedRequest.decode(header, size, context.validation());
+    DecodedRequest result =
+        DecodedRequest.decode(
+            header, size, context.validation(), context.environment().log().getClusterKind());
     long heapBytes =
         result.locks() == null
             ? CommitCost.computeHeapBytes(size, List.of())

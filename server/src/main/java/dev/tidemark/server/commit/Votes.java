@@ -10,7 +10,6 @@ import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
-import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.server.access.AccessPolicy.Grant;
 import dev.tidemark.server.commit.admission.AdmissionQueue;
 import dev.tidemark.server.commit.admission.LoadShedding;
@@ -26,7 +25,6 @@ import dev.tidemark.server.state.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -219,9 +217,7 @@ final class Votes {
   /** Takes a vote that the primary has made itself. */
   void voteAsPrimary(Footprint footprint, Consumer<PrimaryReply> reply) {
     Vote vote = footprint.vote();
-    long heapBytes = CommitCost.computeHeapBytes(RequestSize.measure(vote), List.of());
-    DecodedRequest decoded =
-        new DecodedRequest(null, footprint, footprint.createLocks(context.validation()), heapBytes);
+    DecodedRequest decoded = DecodedRequest.createFromOwnVote(footprint, context.validation());
     vote(vote, ReceivedRequest.createUncharged(vote, decoded), reply);
   }
 
@@ -588,7 +584,7 @@ final class Votes {
           admission.getFlow(),
           Objects.requireNonNull(cost).computeWork(footprint),
           vote.commitId(),
-          footprint.loggedWrites(),
+          admission.selectLoggedWrites(),
           footprint
               .createRecord()
               .withClientMicros(context.clock().computeClientMicros(clientMicros, requestNanos)),

@@ -2,6 +2,7 @@ package dev.tidemark.server.state;
 
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.protocol.Mutation;
+import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Mutation.MapOperations;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.server.state.PreparedCommit.DecodedMap;
@@ -150,6 +151,7 @@ public final class MapEvaluator implements CommitEvaluator {
     PendingVersions versions =
         new PendingVersions(commit.mutations().size(), bytes -> store.recordWrittenNodes(1, bytes));
     List<Patch> patches = new ArrayList<>();
+    List<Delta> deltas = new ArrayList<>();
     ChangedOids changedOids = new ChangedOids();
     RunCommit runCommit =
         new RunCommit(
@@ -179,6 +181,10 @@ public final class MapEvaluator implements CommitEvaluator {
           versions.addWrite(version);
           changedOids.addInvalidated(version.oid());
         }
+        case Delta delta -> {
+          deltas.add(delta);
+          changedOids.addInvalidated(delta.oid());
+        }
       }
     }
     versions.sortByOid();
@@ -186,6 +192,7 @@ public final class MapEvaluator implements CommitEvaluator {
         commit.tid(),
         versions,
         patches,
+        deltas,
         changedOids.listInvalidated(),
         changedOids.extendRecord(commit.record()));
   }

@@ -66,10 +66,16 @@ public final class SalvagingEvaluator implements CommitEvaluator {
     // The new cluster keeps no invalidations, but each must name an object.
     long[] invalidatedOids = {commit.mutations().getFirst().oid()};
     if (commit.tid() <= storedTid) {
-      return new ChangeSet(commit.tid(), List.of(), List.of(), invalidatedOids, commit.record());
+      return new ChangeSet(
+          commit.tid(), List.of(), List.of(), List.of(), invalidatedOids, commit.record());
     }
     ChangeSet result = evaluator.evaluateCommit(prepared, previousTid, () -> nextNodeOid++);
     return new ChangeSet(
-        commit.tid(), result.versions(), result.patches(), invalidatedOids, commit.record());
+        commit.tid(),
+        result.versions(),
+        result.patches(),
+        result.deltas(),
+        invalidatedOids,
+        commit.record());
   }
 }

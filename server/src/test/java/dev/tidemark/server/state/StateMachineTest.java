@@ -163,6 +163,7 @@ class StateMachineTest {
               commit.tid(),
               List.of(new Delete(9)),
               List.of(),
+              List.of(),
               new long[] {9},
               commit.record().withClientName("evaluated"));
         };

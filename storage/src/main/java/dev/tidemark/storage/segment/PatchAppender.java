@@ -96,12 +96,15 @@ final class PatchAppender {
     return header;
   }
 
-  /** Appends one of {@link ObjectDeltas}, and returns the number of appended bytes. */
-  long appendDelta(long tid, long oid, byte[] payload) {
+  /**
+   * Appends a payload of the {@link DeltaCodec}, and returns the number of appended bytes.
+   *
+   * @param baseAddress that of the object's current record, or of its last whole one
+   */
+  long appendDelta(long tid, long oid, byte[] payload, long baseAddress) {
     long previousAddress = store.index.getAddress(oid);
     RecordHeader header =
-        RecordHeader.createHeader(
-            oid, tid, payload, previousAddress, store.index.getWholeAddress(oid));
+        RecordHeader.createHeader(oid, tid, payload, previousAddress, baseAddress);
     Segment segment = store.patchWriter.prepareSegment(store.lastTid);
     long address = RecordAddress.encodePatchAddress(segment.id, segment.sizeBytes, header);
     store.patchWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));

@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
@@ -33,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * Each record points to its predecessor, so history takes no memory and nothing has to be rebuilt
  * at startup. {@link #apply} copies into a buffer and makes no system call.
  *
- * <p>A version may instead end a chain of {@link Patch}es or {@link ObjectDeltas} on a whole
- * record, which a load combines and the {@link ChainMerger} eventually replaces.
+ * <p>A version may instead end a chain of {@link Patch}es, {@link ObjectDeltas} or {@link
+ * LoggedDeltas} on a whole record, which a load combines and the {@link ChainMerger} eventually
+ * replaces.
  *
  * <p>The store always opens exactly at its last {@link Manifest}. Nothing that a manifest needs is
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
@@ -47,6 +49,7 @@ public final class SegmentObjectStore implements ObjectStore {
   private final SkipPointers skipPointers = new SkipPointers();
   private final PatchAppender patchAppender;
   private final ObjectDeltas deltas;
+  private final LoggedDeltas loggedDeltas;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Intact copies of superseded versions, which cannot be rewritten where successors point. */
@@ -61,6 +64,7 @@ public final class SegmentObjectStore implements ObjectStore {
     checkpointer = new Checkpointer(store, manifest);
     deltas = new ObjectDeltas(store, reader);
     patchAppender = new PatchAppender(store);
+    loggedDeltas = new LoggedDeltas(store, reader, patchAppender, this::appendVersion);
     maintenance = new Maintenance(store, reader, checkpointer);
   }
 
@@ -126,29 +130,37 @@ public final class SegmentObjectStore implements ObjectStore {
 
   @Override
   public void apply(ChangeSet changes) {
-    applyVersions(changes.tid(), changes.versions(), changes.patches());
+    applyVersions(changes.tid(), changes.versions(), changes.patches(), changes.deltas(), true);
   }
 
   /**
    * Like {@link #apply}, for a restore, whose one writing thread would spend its time on deltas.
    */
   public void applyWithoutDeltas(ChangeSet changes) {
-    applyVersions(changes.tid(), changes.versions(), changes.patches(), false);
+    applyVersions(changes.tid(), changes.versions(), changes.patches(), changes.deltas(), false);
   }
 
   void applyVersions(long tid, Iterable<WholeVersion> writes, List<Patch> patches) {
-    applyVersions(tid, writes, patches, true);
+    applyVersions(tid, writes, patches, List.of(), true);
   }
 
   private void applyVersions(
-      long tid, Iterable<WholeVersion> writes, List<Patch> patches, boolean encodesDeltas) {
+      long tid,
+      Iterable<WholeVersion> writes,
+      List<Patch> patches,
+      List<Delta> logged,
+      boolean encodesDeltas) {
     Invariant.check(tid > store.lastTid, "TIDs increase", store.lastTid, tid);
-    appendVersions(tid, writes, patches, encodesDeltas);
+    appendVersions(tid, writes, patches, logged, encodesDeltas);
   }
 
   /** For a {@link StoreImporter}, {@code tid} need only exceed the TIDs of the written objects. */
   void appendVersions(
-      long tid, Iterable<WholeVersion> writes, List<Patch> patches, boolean encodesDeltas) {
+      long tid,
+      Iterable<WholeVersion> writes,
+      List<Patch> patches,
+      List<Delta> logged,
+      boolean encodesDeltas) {
     store.writeLock.lock();
     try {
       store.checkFailure();
@@ -162,7 +174,11 @@ public final class SegmentObjectStore implements ObjectStore {
         supersededBytes +=
             delta == null
                 ? appendVersion(tid, write.oid(), envelope)
-                : patchAppender.appendDelta(tid, write.oid(), delta);
+                : patchAppender.appendDelta(
+                    tid, write.oid(), delta, store.index.getWholeAddress(write.oid()));
+      }
+      for (Delta delta : logged) {
+        supersededBytes += loggedDeltas.appendDelta(tid, delta);
       }
       // A patch counts as history at once, and its base when the chain ends.
       supersededBytes +=

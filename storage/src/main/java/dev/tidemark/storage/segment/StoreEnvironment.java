@@ -19,7 +19,7 @@ public final class StoreEnvironment {
   final boolean startsThreads;
   private final BiFunction<Path, Mode, StoreFile> opener;
 
-  private StoreEnvironment(
+  StoreEnvironment(
       Disk disk,
       LongSupplier nanoClock,
       BiFunction<Path, Mode, StoreFile> opener,

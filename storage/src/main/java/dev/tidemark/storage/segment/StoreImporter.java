@@ -9,7 +9,6 @@ import dev.tidemark.storage.CopiedVersion;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /**
@@ -18,9 +17,6 @@ import java.util.List;
  * is skipped, so any part may be repeated, also from a later snapshot. Thread-safe.
  */
 public final class StoreImporter {
-  /** Differs from the checksum of the empty payload. */
-  private static final int WRONG_CHECKSUM = 1;
-
   private final SegmentObjectStore owner;
   private final StoreState store;
   private final long floorTid;
@@ -79,6 +75,7 @@ public final class StoreImporter {
           tid,
           List.of(envelope == null ? new Delete(oid) : new Put(oid, envelope)),
           List.of(),
+          List.of(),
           true);
     } else if (envelope != null || tid > store.horizonTid) {
       owner.reinstateVersion(new Version(oid, tid, Version.OPEN, envelope));
@@ -95,7 +92,7 @@ public final class StoreImporter {
   private void importPatch(long tid, Patch patch) {
     long oid = patch.oid();
     if (patch.baseTid() == store.index.getTid(oid)) {
-      owner.appendVersions(tid, List.of(), List.of(patch), true);
+      owner.appendVersions(tid, List.of(), List.of(patch), List.of(), true);
     } else {
       // The store has this version, or an earlier attempt has left a damaged one in place of its
       // base.
@@ -112,18 +109,8 @@ public final class StoreImporter {
       return;
     }
     store.checkFailure();
-    long oldAddress = store.index.getAddress(oid);
-    long previousAddress = RecordAddress.LOST;
-    if (!version.hidesPredecessors() && tid > floorTid && oldAddress != RecordAddress.NONE) {
-      store.segments.getSegment(store.index.getWholeAddress(oid)).retainUntil(tid);
-      previousAddress = oldAddress;
-    }
-    RecordHeader header =
-        new RecordHeader(WRONG_CHECKSUM, 0, oid, tid, previousAddress, RecordAddress.NONE);
-    store.hotWriter.prepareSegment(store.lastTid);
-    long address = store.hotWriter.getNextAddress(header.getRecordBytes());
-    store.hotWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
-    store.replaceEntry(oid, IndexPage.encodeTidWord(tid, version.kind()), oldAddress, address);
+    DamagedRecords.appendRecord(
+        store, oid, tid, version.kind(), !version.hidesPredecessors() && tid > floorTid);
   }
 
   /**

@@ -351,13 +351,7 @@ final class VersionReader {
       return payload;
     }
     if (payload != null && ObjectDeltas.isDelta(head)) {
-      MemorySegment bytes = records.apply(head.skipAddress());
-      RecordHeader base = parseHeader(bytes, head.oid(), head.tid());
-      byte[] baseEnvelope =
-          base == null || base.tid() != ObjectDeltas.getBaseTid(payload)
-              ? null
-              : base.readPayload(bytes, 0);
-      return baseEnvelope == null ? null : ObjectDeltas.applyPayload(baseEnvelope, payload);
+      return decodeDeltas(head, payload, records);
     }
     List<Patch> patches = new ArrayList<>(RecordAddress.getChainLength(address));
     for (RecordHeader header = head; payload != null && RecordAddress.isPatch(address); ) {
@@ -372,5 +366,31 @@ final class VersionReader {
       payload = header.readPayload(bytes, 0);
     }
     return payload == null ? null : Patch.applyPatches(payload, patches.reversed());
+  }
+
+  /** Follows the skip addresses from the delta {@code head} to a whole record. */
+  private static byte @Nullable [] decodeDeltas(
+      RecordHeader head, byte[] headPayload, LongFunction<MemorySegment> records) {
+    List<byte[]> deltaPayloads = new ArrayList<>();
+    RecordHeader header = head;
+    byte[] payload = headPayload;
+    for (boolean isDelta = true; isDelta; ) {
+      deltaPayloads.add(payload);
+      isDelta = RecordAddress.isPatch(header.skipAddress());
+      MemorySegment bytes = records.apply(header.skipAddress());
+      header = parseHeader(bytes, head.oid(), header.tid());
+      if (header == null || header.tid() != DeltaCodec.getBaseTid(payload)) {
+        return null;
+      }
+      payload = header.readPayload(bytes, 0);
+      if (payload == null) {
+        return null;
+      }
+    }
+    byte[] envelope = payload;
+    for (int index = deltaPayloads.size() - 1; index >= 0 && envelope != null; index--) {
+      envelope = DeltaCodec.applyPayload(envelope, deltaPayloads.get(index));
+    }
+    return envelope;
   }
 }

@@ -2,9 +2,11 @@ package dev.tidemark.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.Delete;
+import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.Version;
@@ -58,8 +60,37 @@ abstract class RandomCommitsFixture {
           patches.add(createPatch(oid));
         }
       }
-      applyCommit(writes, patches);
+      // The other commits give the store the same objects whole, so a chain has both kinds.
+      if (count % 4 == 0) {
+        applyCommit(writes, patches);
+      } else {
+        applyLoggedCommit(writes, patches);
+      }
     }
+  }
+
+  /**
+   * Gives the store the writes as a primary would log them, and the model the whole ones. Returns
+   * the number of deltas.
+   */
+  int applyLoggedCommit(List<WholeVersion> writes, List<Patch> patches) {
+    long tid = model.getLastTid() + 1;
+    List<WholeVersion> versions = new ArrayList<>();
+    List<Delta> deltas = new ArrayList<>();
+    for (WholeVersion write : writes) {
+      Delta delta =
+          write.envelope() == null
+              ? null
+              : DeltaCodec.encodeDelta(model.load(write.oid(), tid), write.envelope());
+      if (delta == null) {
+        versions.add(write);
+      } else {
+        deltas.add(delta);
+      }
+    }
+    model.apply(ChangeSet.fromVersions(tid, writes, patches));
+    store.apply(new ChangeSet(tid, versions, patches, deltas, new long[0], CommitRecord.EMPTY));
+    return deltas.size();
   }
 
   void applyCommit(List<WholeVersion> writes, List<Patch> patches) {

@@ -305,7 +305,9 @@ final class Application extends Workload {
 
   private void writeObject(WritableSnapshot transaction, Attempt attempt, long oid, long readTid) {
     attempt.references.put(oid, chooseReferences(attempt, oid));
-    byte[] envelope = attempt.createEnvelope(oid, random.nextInt(choosePaddingLimit()));
+    byte[] envelope =
+        attempt.createEnvelope(
+            oid, simulator.scenario.writesBodies(), random.nextInt(choosePaddingLimit()));
     attempt.writes.put(oid, envelope);
     transaction.write(oid, readTid, envelope);
   }

@@ -55,10 +55,11 @@ final class Attempt {
     return ByteBuffer.wrap(Envelope.getData(Compression.expand(envelope))).getInt();
   }
 
-  byte[] createEnvelope(long oid, int paddingBytes) {
-    ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + paddingBytes);
+  byte[] createEnvelope(long oid, boolean hasBody, int paddingBytes) {
+    byte[] body = hasBody ? ObjectBodies.createBody(oid) : new byte[0];
+    ByteBuffer data = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + body.length + paddingBytes);
     return Envelope.encode(
-        data.putInt(id).putLong(oid).array(),
+        data.putInt(id).putLong(oid).put(body).array(),
         getReferences(oid).stream().mapToLong(Long::longValue).toArray(),
         statesReferences);
   }

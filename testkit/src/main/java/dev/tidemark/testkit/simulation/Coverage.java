@@ -16,6 +16,8 @@ public enum Coverage {
   BATCH_IN_PARTS,
   PREEMPTION,
   SAVED_COMMIT,
+  /** A server applied a write that the log holds as a difference. */
+  LOGGED_DELTA,
   TWO_PHASE_COMMIT,
   RESERVATION,
   CONFLICT,
@@ -44,6 +46,7 @@ public enum Coverage {
   MAP_HANDOVER,
   DELETED_NODE,
   MERGED_RUNS,
+  DAMAGED_OBJECT,
   REPAIRED_FROM_MIRROR,
   REPAIRED_FROM_PEER,
   OUTCOME_QUERY,

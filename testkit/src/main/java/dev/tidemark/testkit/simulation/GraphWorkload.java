@@ -83,7 +83,10 @@ final class GraphWorkload extends Workload {
     attempt
         .references
         .keySet()
-        .forEach(oid -> attempt.writes.put(oid, attempt.createEnvelope(oid, 0)));
+        .forEach(
+            oid ->
+                attempt.writes.put(
+                    oid, attempt.createEnvelope(oid, simulator.scenario.writesBodies(), 0)));
     // With the previous version in its cache, a client declares only the references that are new.
     long[] readOids =
         attempt.writes.keySet().stream()

@@ -16,6 +16,7 @@ import java.util.Set;
  * @param slowProbability how often a message or task takes much longer than usual
  * @param collectsGarbage whether the clients run a {@link GraphWorkload}
  * @param wallClockFrozen makes TIDs consecutive, so that diverged histories reuse them
+ * @param writesBodies whether objects have {@link ObjectBodies}
  */
 record Scenario(
     RunKind kind,
@@ -36,7 +37,8 @@ record Scenario(
     double diskLoadProbability,
     boolean wallClockFrozen,
     long retainedLogBytes,
-    boolean collectsGarbage) {
+    boolean collectsGarbage,
+    boolean writesBodies) {
   /**
    * Add new faults here. They have their own random stream, so each seed keeps its other choices.
    */
@@ -99,7 +101,8 @@ record Scenario(
         random.choose(0.0, 0.3, 1.0),
         random.isHit(0.3),
         random.choose(0, 1 << 20),
-        collectsGarbage);
+        collectsGarbage,
+        laterRandom.isHit(0.3));
   }
 
   /** Returns whether so many disks may be full that commits are refused. */

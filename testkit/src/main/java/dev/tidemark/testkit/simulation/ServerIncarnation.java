@@ -109,6 +109,9 @@ final class ServerIncarnation implements LogListener {
           if (mayDamageRecords() && simulator.random.isHit(0.02)) {
             runWithDisk(disk.getState()::damageRuns);
           }
+          if (mayDamageBodies() && simulator.random.isHit(0.02)) {
+            runWithDisk(disk.getState()::damageBodies);
+          }
           runStoreSteps();
         });
   }
@@ -142,6 +145,11 @@ final class ServerIncarnation implements LogListener {
     return !simulator.isHealed()
         && faults.contains(Fault.FAIL_SERVER_DISK)
         && !faults.contains(Fault.REPLACE_HISTORY);
+  }
+
+  /** Only a peer can repair an object. */
+  private boolean mayDamageBodies() {
+    return simulator.scenario.writesBodies() && !hasMirror && mayDamageRecords();
   }
 
   ServerCore getCore() {

@@ -1,12 +1,14 @@
 package dev.tidemark.testkit.simulation;
 
 import dev.tidemark.protocol.Tids;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.replication.Member;
 import dev.tidemark.server.context.ServerSettings;
 import dev.tidemark.server.state.ClusterFork;
 import dev.tidemark.server.state.DataEnd;
 import dev.tidemark.server.state.ReplicatedState;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.testkit.simulation.SimulatedServer.Installation;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -294,11 +296,15 @@ final class SimulatedCluster {
     long tid = history.getLastTid();
     for (SimulatedServer server : listInstalledServers()) {
       for (long oid : history.getOids()) {
-        history.checkRead(
-            "the store of " + server.name,
-            oid,
-            tid,
-            server.getDisk().getState().getStore().load(oid, tid));
+        try {
+          Version version = server.getDisk().getState().getStore().load(oid, tid);
+          history.checkRead("the store of " + server.name, oid, tid, version);
+        } catch (DamagedRecordException damage) {
+          // The simulation has no scrubber, so injected damage stays until a load.
+          if (!simulator.bodies.wasDamaged(oid)) {
+            throw damage;
+          }
+        }
       }
     }
   }

@@ -33,6 +33,7 @@ final class Simulator {
 
   final SeededRandom random;
   final Scenario scenario;
+  final ObjectBodies bodies = new ObjectBodies();
   final ClockMonitor clockMonitor = new ClockMonitor(this);
 
   /** Whether uploads go through a {@link DeadlockingSink}. */

@@ -158,6 +158,17 @@ final class StoredState {
             });
   }
 
+  /** Like {@link #damageRuns}, for the objects that have a body. */
+  void damageBodies() {
+    getStore().sync();
+    var _ =
+        runUnchecked(
+            () -> {
+              simulator.bodies.damageRecords(disk, directory.getObjectsDirectory(), simulator);
+              return this;
+            });
+  }
+
   /** Fails one of the next syncs. The files must be open. */
   void failSyncSoon() {
     disk.failSyncAfter(simulator.random.nextInt(15));

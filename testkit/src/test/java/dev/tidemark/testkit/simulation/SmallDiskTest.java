@@ -187,7 +187,8 @@ class SmallDiskTest {
         /* diskLoadProbability= */ 0,
         /* wallClockFrozen= */ false,
         random.choose(1 << 20, 16 << 20),
-        /* collectsGarbage= */ false);
+        /* collectsGarbage= */ false,
+        /* writesBodies= */ false);
   }
 
   private ServerSettings adjustSettings(ServerSettings settings) {

@@ -17,7 +17,7 @@ class TrueHistoryTest {
 
   private Attempt createAttempt(long snapshotTid) {
     Attempt attempt = history.createAttempt(snapshotTid);
-    attempt.writes.put(OID, attempt.createEnvelope(OID, 0));
+    attempt.writes.put(OID, attempt.createEnvelope(OID, false, 0));
     attempt.finishRequested = true;
     return attempt;
   }
@@ -88,7 +88,7 @@ class TrueHistoryTest {
   @Test
   void deleteOfAConcurrentlyReferencedObjectIsReported() {
     Attempt creation = createAttempt(0);
-    creation.writes.put(TARGET_OID, creation.createEnvelope(TARGET_OID, 0));
+    creation.writes.put(TARGET_OID, creation.createEnvelope(TARGET_OID, false, 0));
     applyCommit(history, 1, creation);
     applyCommit(history, 2, createReferringAttempt(1));
     assertThat(simulator.getViolation()).isNull();
@@ -96,7 +96,7 @@ class TrueHistoryTest {
     Attempt deletion = history.createAttempt(1);
     deletion.finishRequested = true;
     deletion.writes.put(TARGET_OID, null);
-    deletion.writes.put(TARGET_OID + 1, deletion.createEnvelope(TARGET_OID + 1, 0));
+    deletion.writes.put(TARGET_OID + 1, deletion.createEnvelope(TARGET_OID + 1, false, 0));
     applyCommit(history, 3, deletion);
     assertThat(simulator.getViolation()).hasMessageContaining("gained a reference");
   }

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.RequestSize;
+import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import java.util.ArrayList;
@@ -21,16 +22,21 @@ import org.jspecify.annotations.Nullable;
  * @param refusal not null if it is malformed
  * @param footprint null for a reservation
  * @param locks null once they are packed
+ * @param deltas for the {@link Footprint#loggedWrites}
  * @param heapBytes what it takes until it is applied, without the nodes of its maps
  */
 public record DecodedRequest(
     @Nullable Refused refusal,
     @Nullable Footprint footprint,
     @Nullable LockSet locks,
+    WriteDeltas deltas,
     long heapBytes) {
 
   public static DecodedRequest decode(
-      PrimaryRequest message, RequestSize size, ValidationContext context) {
+      PrimaryRequest message,
+      RequestSize size,
+      ValidationContext context,
+      ClusterKind clusterKind) {
     List<MapFootprint> maps = new ArrayList<>(0);
     String error = RequestChecks.findError(message, maps, context.store()::getCurrentKind);
     if (error != null) {
@@ -40,17 +46,28 @@ public record DecodedRequest(
     if (message instanceof Vote vote) {
       Footprint footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
-      return new DecodedRequest(null, footprint, footprint.createLocks(context), heapBytes);
+      WriteDeltas deltas =
+          WriteDeltas.encodeWrites(
+              footprint.loggedWrites(), clusterKind, context.state().get(), context.store());
+      return new DecodedRequest(null, footprint, footprint.createLocks(context), deltas, heapBytes);
     }
-    return new DecodedRequest(null, null, createLocks((Reserve) message, maps, context), heapBytes);
+    return new DecodedRequest(
+        null, null, createLocks((Reserve) message, maps, context), WriteDeltas.NONE, heapBytes);
+  }
+
+  /** Wraps a vote that the primary has made itself, whose writes are logged whole. */
+  public static DecodedRequest createFromOwnVote(Footprint footprint, ValidationContext context) {
+    long heapBytes = CommitCost.computeHeapBytes(RequestSize.measure(footprint.vote()), List.of());
+    return new DecodedRequest(
+        null, footprint, footprint.createLocks(context), WriteDeltas.NONE, heapBytes);
   }
 
   public static DecodedRequest createRefused(Refused refusal) {
-    return new DecodedRequest(refusal, null, null, 0);
+    return new DecodedRequest(refusal, null, null, WriteDeltas.NONE, 0);
   }
 
   public DecodedRequest withoutLocks() {
-    return new DecodedRequest(refusal, footprint, null, heapBytes);
+    return new DecodedRequest(refusal, footprint, null, deltas, heapBytes);
   }
 
   /** A checked root excludes the writers of its map, as in a vote. Other nodes are not reserved. */
