@@ -125,8 +125,10 @@ public final class LinkManager {
       state = new Serving(link);
       servers.recordSuccess(link.address);
       rebalancer.recordVerification(link.address);
-      if (verification == null || nowNanos - disconnectNanos > MIN_OUTAGE_NANOS) {
+      if (verification == null) {
         rebalancer.scheduleEarlyRound();
+      } else if (nowNanos - disconnectNanos > MIN_OUTAGE_NANOS) {
+        rebalancer.recordEndOfOutage();
       }
       if (verification != null) {
         session.counters.reconnections.increment();

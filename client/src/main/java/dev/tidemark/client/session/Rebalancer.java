@@ -141,6 +141,15 @@ final class Rebalancer {
     scheduleRound(EARLY_ROUND_NANOS, () -> {});
   }
 
+  /**
+   * After an outage every server is late with its backlog, and probes would compete with the
+   * handshakes of the clients that have no server yet. The silence timeout still applies.
+   */
+  void recordEndOfOutage() {
+    nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
+    scheduleEarlyRound();
+  }
+
   /** Notes that the server on {@code link} advises its clients to use another. */
   void recordDegraded(Link link) {
     degradedLink = link;

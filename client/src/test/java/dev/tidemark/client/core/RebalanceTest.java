@@ -104,6 +104,32 @@ class RebalanceTest extends ScriptedSession {
   @Test
   void clientReturnsSoonAfterAnOutage() {
     assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    reconnectAfterOutage();
+
+    assertThat(findProbe(Duration.ofSeconds(2))).isNotNull();
+  }
+
+  @Test
+  void lateServerCausesNoProbeRightAfterAnOutage() {
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    reconnect();
+    reconnectAfterOutage();
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    ScriptedConnection late = server;
+
+    var load = begin().load(X);
+    scheduler.advance(Duration.ofMillis(900));
+    assertThat(server).as("the latest connection").isSameAs(late);
+    replyOpen(late.expect(Load.class), X, 5);
+    assertLoaded(load, X, 5);
+
+    assertThat(findProbe(Duration.ofSeconds(8))).isNull();
+    var _ = begin().load(Y);
+    scheduler.advance(Duration.ofMillis(900));
+    assertThat(server).as("the probe").isNotSameAs(late);
+  }
+
+  private void reconnectAfterOutage() {
     long tid = breakConnection().position().tid();
     for (int count = 0; count < 3; count++) {
       scheduler.advance(Duration.ofMillis(500));
@@ -111,8 +137,6 @@ class RebalanceTest extends ScriptedSession {
     }
     welcome(Verdict.RESUME, tid);
     server.answerLastPing();
-
-    assertThat(findProbe(Duration.ofSeconds(2))).isNotNull();
   }
 
   @Test
