@@ -25,3 +25,5 @@ A server needs 3.1 ms for each of its first 200 handshakes and 1.5 ms later, or 
 | **Servers and administrators offer an application protocol, and go first** | Kept. The claim is unverified, so whoever can reach the port can flood the queue, as they could flood the event loops before |
 | Hold the hellos until there is a quorum | Not built: all clients would gather on the first server that listens |
 | Throttle handshakes while there is no quorum | Not built: on their own pool they delay nobody, and they warm the JIT compiler |
+| **No probe for a late pong in the 10 s after an outage** | Kept. A server that is paused in that time costs 1.1 s instead of 0.6 |
+| **Load Netty's libraries and Jackson beside the start** | Kept. From the launch until the port listens: 1.34 to 1.65 s before, 1.14 to 1.46 s after, in eight alternating starts each on a busy host |

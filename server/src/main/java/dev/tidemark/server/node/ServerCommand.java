@@ -1,7 +1,10 @@
 package dev.tidemark.server.node;
 
+import dev.tidemark.base.concurrent.DaemonThreads;
+import dev.tidemark.replication.microraft.peer.NettyPeerTransport;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.server.command.Json;
 import dev.tidemark.server.command.QueuedOutput;
 import dev.tidemark.server.config.ServerConfig;
 import dev.tidemark.server.config.Settings;
@@ -81,6 +84,7 @@ public final class ServerCommand implements Callable<Integer> {
     QueuedOutput diagnostics = QueuedOutput.wrapStandardError();
     config.checkHeap(Runtime.getRuntime().maxMemory());
     awaitHostNames(config);
+    loadLibrariesInBackground(config);
     TidemarkServer server = TidemarkServer.start(config);
     ThreadPriorities.startScanning();
     Thread.setDefaultUncaughtExceptionHandler(
@@ -95,6 +99,17 @@ public final class ServerCommand implements Callable<Integer> {
     // After a failed fsync or a broken invariant, nothing more may be written.
     Runtime.getRuntime().halt(exitCode);
     return exitCode;
+  }
+
+  /** A start is mostly class loading on one thread, and clients wait for it after an outage. */
+  private static void loadLibrariesInBackground(ServerConfig config) {
+    // SLF4J prints a warning if one thread logs while another initializes it.
+    var _ = LoggerFactory.getILoggerFactory();
+    boolean usesTls = config.findCertificateDirectory().isPresent();
+    DaemonThreads.createThread("tidemark-preload", () -> NettyPeerTransport.loadLibraries(usesTls))
+        .start();
+    DaemonThreads.createThread("tidemark-preload", () -> Json.encode(config.getClusterId()))
+        .start();
   }
 
   /** After a power failure, the name service may start later than this server. */

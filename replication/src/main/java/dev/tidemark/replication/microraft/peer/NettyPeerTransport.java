@@ -30,6 +30,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -60,6 +61,7 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     this.settings = settings;
     PortAccess access = settings.access();
     credentials = access == null ? null : access.credentials();
+    loadLibraries(credentials != null);
     serverTls =
         credentials == null
             ? null
@@ -81,6 +83,16 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
 
     group = createGroup(new DefaultThreadFactory("tidemark-raft-" + settings.memberId(), true));
     loop = group.next();
+  }
+
+  /**
+   * Loads Netty's native libraries, so that a start can do that beside its other work. The lock
+   * keeps two threads from initializing Netty's classes at once, which could deadlock.
+   */
+  public static synchronized void loadLibraries(boolean usesTls) {
+    var _ = Epoll.isAvailable();
+    ByteBufAllocator.DEFAULT.directBuffer().release();
+    var _ = usesTls && OpenSsl.isAvailable();
   }
 
   /** Their successor is absent from Netty 4.1, which Spring Boot 3.5 gives an embedded server. */
