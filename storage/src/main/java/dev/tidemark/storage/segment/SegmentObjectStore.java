@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.Invariant;
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation.Delta;
@@ -22,6 +23,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -42,6 +45,13 @@ import org.jspecify.annotations.Nullable;
  * overwritten, or deleted before a newer one is durable, so recovery scans nothing.
  */
 public final class SegmentObjectStore implements ObjectStore {
+  /** The threads that encode the deltas of a large commit, with the one that applies it. */
+  private static final int ENCODER_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private final ExecutorService encoderPool =
+      Executors.newFixedThreadPool(
+          Math.max(1, ENCODER_COUNT - 1),
+          Thread.ofPlatform().name("store-delta-encoder-", 0).daemon().factory());
   private final StoreState store;
   private final VersionReader reader;
   private final Checkpointer checkpointer;
@@ -62,7 +72,13 @@ public final class SegmentObjectStore implements ObjectStore {
     store.segments.openFiles();
     reader = new VersionReader(store);
     checkpointer = new Checkpointer(store, manifest);
-    deltas = new ObjectDeltas(store, reader);
+    deltas =
+        new ObjectDeltas(
+            store,
+            reader,
+            environment.startsThreads
+                ? new ParallelLoop(encoderPool, ENCODER_COUNT)
+                : ParallelLoop.SERIAL);
     patchAppender = new PatchAppender(store);
     loggedDeltas = new LoggedDeltas(store, reader, patchAppender, this::appendVersion);
     maintenance = new Maintenance(store, reader, checkpointer);
@@ -164,19 +180,12 @@ public final class SegmentObjectStore implements ObjectStore {
     store.writeLock.lock();
     try {
       store.checkFailure();
-      long supersededBytes = 0;
-      for (WholeVersion write : writes) {
-        byte[] envelope = write.envelope();
-        byte[] delta =
-            envelope == null || !encodesDeltas
-                ? null
-                : deltas.encodePayload(tid, write.oid(), envelope);
-        supersededBytes +=
-            delta == null
-                ? appendVersion(tid, write.oid(), envelope)
-                : patchAppender.appendDelta(
-                    tid, write.oid(), delta, store.index.getWholeAddress(write.oid()));
+      if (encodesDeltas) {
+        deltas.encodeWrites(tid, writes, (write, payload) -> appendWrite(tid, write, payload));
+      } else {
+        writes.forEach(write -> appendWrite(tid, write, null));
       }
+      long supersededBytes = 0;
       for (Delta delta : logged) {
         supersededBytes += loggedDeltas.appendDelta(tid, delta);
       }
@@ -193,6 +202,15 @@ public final class SegmentObjectStore implements ObjectStore {
     } finally {
       store.writeLock.unlock();
     }
+  }
+
+  private void appendWrite(long tid, WholeVersion write, byte @Nullable [] deltaPayload) {
+    long oid = write.oid();
+    store.history.addBytes(
+        tid,
+        deltaPayload == null
+            ? appendVersion(tid, oid, write.envelope())
+            : patchAppender.appendDelta(tid, oid, deltaPayload, store.index.getWholeAddress(oid)));
   }
 
   /** Returns false if the version on which {@code patch} builds is damaged. */
@@ -487,6 +505,7 @@ public final class SegmentObjectStore implements ObjectStore {
       return;
     }
     maintenance.close();
+    encoderPool.close();
     store.checkpointLock.lock();
     store.relocationLock.lock();
     store.writeLock.lock();

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -253,6 +256,32 @@ final class PatchChainTest extends RandomCommitsFixture {
       assertVersionMatches(store, 3, store.getLastTid());
     }
     assertThat(store.getSizeBytes()).isLessThan(model.getSizeBytes() * 6 / 10);
+  }
+
+  @Test
+  void aLargeCommitOfSmallObjectsIsStoredAsDeltas() {
+    openStore(1 << 20, NEVER);
+    byte[][] contents = new byte[1500][];
+    Arrays.setAll(contents, _ -> new byte[random.nextInt(600, 2000)]);
+    Arrays.stream(contents).forEach(random::nextBytes);
+    for (int round = 0; round < 4; round++) {
+      List<WholeVersion> writes = new ArrayList<>();
+      for (int oid = 0; oid < contents.length; oid++) {
+        contents[oid][random.nextInt(contents[oid].length)]++;
+        writes.add(
+            round > 0 && random.nextInt(50) == 0
+                ? new Delete(oid)
+                : new Put(oid, Envelope.encode(contents[oid], new long[0])));
+      }
+      applyCommit(writes, List.of());
+    }
+
+    assertThat(store.getSizeBytes()).isLessThan(model.getSizeBytes() * 4 / 10);
+    for (long oid = 0; oid < contents.length; oid++) {
+      for (long tid = 1; tid <= store.getLastTid(); tid++) {
+        assertVersionMatches(store, oid, tid);
+      }
+    }
   }
 
   @Test
