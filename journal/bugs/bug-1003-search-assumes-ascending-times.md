@@ -8,9 +8,13 @@
   - `changes --since` skips no commit whose TID is above the time, and omits those that are dated before it.
   - `TimeSearch` checks a page of commits on each side of its result. While the last TID leads its time, a second binary search finds the
     commits after the backward step, however many precede it.
-- **Cost:** `undo --until` reads the matching commits after that time too. Times within the clock's error are refused, as a restore does.
-- **Remains:** `beginAt(instant)`, `changes --until` and `history trim --before` miss a backward step if more than a page of commits (1,000, or
-  256 KiB) lies between their result and the step, and the clock has since caught up with the TIDs. They then select too few commits. The TIDs
-  after a step are 8 apart and leave no gap, so no probe of the TID range finds them. A scan of all later commits would, but makes `beginAt`
-  linear in the log. The complete fix is to record backward steps in the replicated state and to send them to clients; it was not built.
-- **Tests:** `WrongClockTest`. Expected failure: its `timeAfterALongRunWithAFastClockIsRightOrRefusedAfterTidsStopLeading`.
+  - That still missed a step with more than a page of commits between it and the result, once the clock had caught up with the TIDs. The TIDs
+    after a step are 8 apart and leave no gap, so no probe finds them. From format level 4 on, the replicated state has each step
+    (`ClockHistory`), and the first reply of a search carries them in a tagged field. A time between the two ends of a step is refused.
+    Outside all steps, "dated up to the time" holds for a prefix of the commits, so the binary search is exact.
+  - A step counts from the latest time since the previous one, so that corrections below 1 s add up. It reaches back to the earliest disputed
+    time before it, because a standalone server accepts a corrected wall clock only after 10 minutes. Of more than 256 steps, the oldest merge.
+- **Rejected:** A scan of all later commits makes `beginAt` linear in the log. A pointer to the last step in each commit record costs bytes in every commit.
+- **Cost:** One small allocation for each applied commit, and 20 bytes of the checkpoint plus 24 for each step. `undo --until` reads the matching commits after that time too. Times within the clock's error are refused, as a restore does.
+- **Remains:** A step that 0.4 logged has only the checks of pages, until it leaves the change log. A client of 0.4 ignores the steps.
+- **Tests:** `WrongClockTest`, and `ClockHistoryTest`, which compares the steps with the order of generated times.

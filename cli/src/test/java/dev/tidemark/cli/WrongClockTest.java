@@ -11,7 +11,7 @@ import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.ExitCode;
-import dev.tidemark.testing.ExpectedFailure;
+import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
@@ -132,16 +132,29 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 1003, message = "findTidAt at")
   void timeAfterALongRunWithAFastClockIsRightOrRefusedAfterTidsStopLeading() {
     Instant time = saveCommitsAroundBackwardStep();
     saveCommitAfterTidsStopLeading();
 
     findTidAt(time).ifPresent(tid -> assertSnapshot("findTidAt", time, tid));
+    assertThat(isAccepted(runCommand("changes", "--until", time))).isFalse();
+    assertThat(findTrimmedTid("--before=" + time)).isEmpty();
+  }
+
+  @Test
+  void timesOutsideABackwardStepAreAccepted() {
+    Instant time = saveCommitsAroundBackwardStep();
+    saveCommitAfterTidsStopLeading();
+
+    assertThat(findTidAt(correctTimesByTid.firstEntry().getValue())).hasValue(tids.getFirst());
+    assertThat(findTidAt(time.plus(CLOCK_ERROR.multipliedBy(3)))).hasValue(tids.getLast());
   }
 
   /** Saves more than a page of commits with a fast clock, and returns a later commit's time. */
   private Instant saveCommitsAroundBackwardStep() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> server.getServer().getCore().getState().getFormatLevel() == FormatLevels.MAX);
     saveCommits(1);
     changeClock(ClockChange.RESTART, CLOCK_ERROR);
     for (int index = 0; index < 3; index++) {

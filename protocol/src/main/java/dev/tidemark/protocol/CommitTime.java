@@ -12,6 +12,9 @@ package dev.tidemark.protocol;
  *     of the two times, or supplied it without confirmation by the server's wall clock
  */
 public record CommitTime(long micros, long alternativeMicros, boolean disputedByClient) {
+  /** The difference up to which two clocks agree, and so the accuracy of a commit's time. */
+  public static final long TOLERANCE_MICROS = 1_000_000;
+
   public static final CommitTime UNKNOWN = createExact(0);
 
   public CommitTime(long micros, long alternativeMicros) {

@@ -309,8 +309,15 @@ public sealed interface Message {
    * its work, so {@code commits} may be empty while {@code lastTid} is below {@code maxTid}.
    *
    * @param floorTid above {@code afterTid} if the commits up to it are not retained
+   * @param backwardSteps those of the whole history; only in the reply for an empty range
    */
-  record CommitList(long floorTid, long lastTid, List<LoggedCommit> commits) implements Bulk {}
+  record CommitList(
+      long floorTid, long lastTid, List<LoggedCommit> commits, List<BackwardStep> backwardSteps)
+      implements Bulk {
+    public CommitList(long floorTid, long lastTid, List<LoggedCommit> commits) {
+      this(floorTid, lastTid, commits, List.of());
+    }
+  }
 
   // Commits.
 

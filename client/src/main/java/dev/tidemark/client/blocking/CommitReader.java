@@ -65,7 +65,7 @@ record CommitReader(ClientCore core, Generation generation) {
   }
 
   /** Returns the TID up to which commits have expired. A loss on every server does not raise it. */
-  long fetchExpiredTid(long lastTid) {
+  private long fetchExpiredTid(long lastTid) {
     return fetchPage(lastTid, lastTid, 1, CommitFilter.ALL).floorTid();
   }
 

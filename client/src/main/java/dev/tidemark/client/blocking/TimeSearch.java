@@ -1,7 +1,10 @@
 package dev.tidemark.client.blocking;
 
+import static dev.tidemark.protocol.CommitTime.TOLERANCE_MICROS;
+
 import dev.tidemark.client.AmbiguousTimeException;
 import dev.tidemark.client.SnapshotTooOldException;
+import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.LoggedCommit;
@@ -15,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One search of the change log for the snapshot at a time. A binary search assumes that the times
- * ascend, so its result is checked against the commits around it and at the end of the log.
+ * ascend, so a time within a {@link BackwardStep} is refused. Servers record those only from format
+ * level 4 on, so the result is also checked against the commits around it and at the end of the
+ * log.
  */
 final class TimeSearch {
   /** The commits that one check reads. The size limit of a page may lower it. */
   private static final int MAX_CHECKED_COUNT = 1000;
-
-  /** The difference up to which the servers' clocks agree. */
-  private static final long TOLERANCE_MICROS = 1_000_000;
 
   private static final int WINDOW_GROWTH_FACTOR = 16;
 
@@ -43,7 +45,8 @@ final class TimeSearch {
 
   /** See {@code CommitHistory.findTidAt}. */
   long findTid() {
-    floorTid = reader.fetchExpiredTid(lastTid);
+    CommitList emptyPage = reader.fetchPage(lastTid, lastTid, 1, CommitFilter.ALL);
+    floorTid = emptyPage.floorTid();
     // No commit's time by the cluster's clock exceeds its TID.
     long timeTid = Math.min(targetMicros, lastTid);
     LoggedCommit lastBefore =
@@ -62,7 +65,18 @@ final class TimeSearch {
     }
     checkFollowingCommits(resultTid);
     checkLeadingTids(resultTid);
+    emptyPage.backwardSteps().forEach(this::checkStep);
     return resultTid;
+  }
+
+  /** A step no longer counts once the commits before it have expired. */
+  private void checkStep(BackwardStep step) {
+    if (step.lastTid() > floorTid && step.containsTime(targetMicros)) {
+      throw createRefusal(
+          step.lastTid(),
+          "ends the commits up to %s, and later ones are dated from %s"
+              .formatted(Tids.toInstant(step.fromMicros()), Tids.toInstant(step.toMicros())));
+    }
   }
 
   /** Refuses if a commit above {@code resultTid} may be dated up to the target. */
@@ -169,9 +183,13 @@ final class TimeSearch {
     } else {
       reason = "is dated %s, out of TID order".formatted(Tids.toInstant(commitTime.micros()));
     }
+    return createRefusal(commit.getTid(), reason);
+  }
+
+  private AmbiguousTimeException createRefusal(long tid, String reason) {
     return new AmbiguousTimeException(
         "The commits up to %s cannot be determined, because a server's clock was wrong: TID %s %s. Select by TID, or choose another time"
-            .formatted(time, commit.getTid(), reason));
+            .formatted(time, tid, reason));
   }
 
   private static boolean hasLeadingTid(LoggedCommit commit) {

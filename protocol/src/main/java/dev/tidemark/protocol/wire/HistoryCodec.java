@@ -1,10 +1,12 @@
 package dev.tidemark.protocol.wire;
 
+import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message.CommitList;
 import dev.tidemark.protocol.Message.ListCommits;
+import dev.tidemark.protocol.wire.TaggedFields.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,12 @@ final class HistoryCodec {
     for (LoggedCommit commit : reply.commits()) {
       out.putBytes(commit.invalidation()).putBytes(commit.record().getBytes());
     }
+    TaggedFields.putList(
+        out,
+        Tag.BACKWARD_STEPS,
+        reply.backwardSteps(),
+        (field, step) ->
+            field.putLong(step.lastTid()).putLong(step.fromMicros()).putLong(step.toMicros()));
   }
 
   static CommitList decodeReply(FieldReader in) {
@@ -54,7 +62,12 @@ final class HistoryCodec {
     for (int count = in.getCount(2 * Integer.BYTES, Integer.MAX_VALUE); count > 0; count--) {
       commits.add(new LoggedCommit(in.getBytes(), CommitRecord.wrapBytes(in.getBytes())));
     }
-    return new CommitList(floorTid, lastTid, commits);
+    List<BackwardStep> steps =
+        TaggedFields.read(in)
+            .getList(
+                Tag.BACKWARD_STEPS,
+                field -> new BackwardStep(field.getLong(), field.getLong(), field.getLong()));
+    return new CommitList(floorTid, lastTid, commits, steps);
   }
 
   private static void putNullableString(FieldWriter out, @Nullable String value) {

@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,8 @@ final class TaggedFields {
     REQUIRED_POSITION,
     WRITER_KEY_ID,
     NEEDS_SHORTER_HISTORY,
-    HORIZON_TID
+    HORIZON_TID,
+    BACKWARD_STEPS
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -59,8 +62,14 @@ final class TaggedFields {
 
   /** Appends the field unless {@code values} is empty. */
   static void putStrings(FieldWriter out, Tag tag, List<String> values) {
+    putList(out, tag, values, FieldWriter::putString);
+  }
+
+  /** Appends the field unless {@code values} is empty. */
+  static <T> void putList(
+      FieldWriter out, Tag tag, List<T> values, BiConsumer<FieldWriter, T> encoder) {
     if (!values.isEmpty()) {
-      putField(out, tag, field -> values.forEach(field::putString));
+      putField(out, tag, field -> values.forEach(value -> encoder.accept(field, value)));
     }
   }
 
@@ -109,16 +118,21 @@ final class TaggedFields {
 
   /** Returns an empty list if the field is absent. */
   List<String> getStrings(Tag tag) {
+    return getList(tag, FieldReader::getString);
+  }
+
+  /** Returns an empty list if the field is absent. */
+  <T> List<T> getList(Tag tag, Function<FieldReader, T> decoder) {
     byte[] value = values.get(tag);
     if (value == null) {
       return List.of();
     }
     FieldReader field = new FieldReader(ByteBuffer.wrap(value), value.length);
-    List<String> strings = new ArrayList<>();
+    List<T> elements = new ArrayList<>();
     while (field.getRemainingBytes() > 0) {
-      strings.add(field.getString());
+      elements.add(decoder.apply(field));
     }
-    return strings;
+    return elements;
   }
 
   /** Returns an empty string if the field is absent. */

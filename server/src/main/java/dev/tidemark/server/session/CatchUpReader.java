@@ -1,5 +1,6 @@
 package dev.tidemark.server.session;
 
+import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.InvalidationRecords;
@@ -178,7 +179,14 @@ public final class CatchUpReader {
         ? Optional.empty()
         : Optional.of(
             new CommitList(
-                Math.min(local.floorTid(), peerFloorTid), local.lastTid(), local.commits()));
+                Math.min(local.floorTid(), peerFloorTid),
+                local.lastTid(),
+                local.commits(),
+                listBackwardSteps(request)));
+  }
+
+  private List<BackwardStep> listBackwardSteps(ListCommits request) {
+    return request.afterTid() < request.maxTid() ? List.of() : state.get().listBackwardSteps();
   }
 
   /**
@@ -190,7 +198,7 @@ public final class CatchUpReader {
     long peerFloorTid = getPeerFloorTid();
     long afterTid = Math.max(request.afterTid(), peerFloorTid);
     if (afterTid >= request.maxTid()) {
-      return new CommitList(peerFloorTid, request.maxTid(), List.of());
+      return new CommitList(peerFloorTid, request.maxTid(), List.of(), listBackwardSteps(request));
     }
     CommitList list =
         changeLog.listCommitsOnPeers(

@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.OidRange;
@@ -25,16 +26,18 @@ import java.util.zip.CRC32C;
  * clusterId:16
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
  * count:4 (nextOid:8 ageMillis:8) ...                       OID history
+ * maxMicros:8 disputedMicros:8 count:4 (lastTid:8 fromMicros:8 toMicros:8) ...    clock history
  * (memberId:4 heapBytes:8) ...                              up to the last two fields
  * lastUnalignedTid:8  commitCount:8
  * </pre>
  *
  * Version 1 ends after the timeline. Only it has the {@code restored} flag. Version 2 has no {@code
- * formatLevel} and no OID history, and may end after the ancestors. A later version must keep the
- * first three fields.
+ * formatLevel} and no OID history, and may end after the ancestors. Version 3 has no clock history,
+ * and is written below format level 4. A later version must keep the first three fields.
  */
 public final class CheckpointCodec {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+  private static final int VERSION_WITHOUT_CLOCK = 3;
   private static final int VERSION_WITHOUT_LEVEL = 2;
   private static final int FIRST_VERSION = 1;
   private static final int FIXED_BYTES = 108;
@@ -44,17 +47,19 @@ public final class CheckpointCodec {
   public static byte[] encode(ReplicatedState state) {
     List<Timeline.Sample> samples = state.timeline.samples();
     List<OidHistory.Sample> oidSamples = state.oidHistory.samples();
+    boolean hasClock = state.formatLevel >= FormatLevels.RELEASE_0_5;
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
                 + 44
+                + (hasClock ? 20 + 24 * state.clockHistory.steps().size() : 0)
                 + 16 * oidSamples.size()
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
                 + 16 * samples.size()
                 + 12 * state.heapBytesByMemberId.size());
-    out.putInt(0).putInt(VERSION).putInt(state.formatLevel);
+    out.putInt(0).putInt(hasClock ? VERSION : VERSION_WITHOUT_CLOCK).putInt(state.formatLevel);
     EntryCodec.putUuid(out, state.getDatabaseId());
     out.putLong(state.position.term()).putLong(state.position.index());
     out.putLong(state.term).putLong(state.nextSequence);
@@ -72,6 +77,9 @@ public final class CheckpointCodec {
     putIdentity(out, state.identity);
     out.putInt(oidSamples.size());
     oidSamples.forEach(sample -> out.putLong(sample.nextOid()).putLong(sample.ageMillis()));
+    if (hasClock) {
+      putClockHistory(out, state.clockHistory);
+    }
     state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
     out.putLong(state.lastUnalignedTid).putLong(state.commitCount);
     return out.putInt(0, computeChecksum(out.array())).array();
@@ -118,6 +126,9 @@ public final class CheckpointCodec {
       state.oidHistory =
           new OidHistory(getList(in, () -> new OidHistory.Sample(in.getLong(), in.getLong())));
     }
+    if (version > VERSION_WITHOUT_CLOCK) {
+      state.clockHistory = getClockHistory(in);
+    }
     state.heapBytesByMemberId = new TreeMap<>();
     int trailerBytes = version > VERSION_WITHOUT_LEVEL ? 2 * Long.BYTES : Long.BYTES;
     while (in.remaining() > trailerBytes) {
@@ -126,6 +137,21 @@ public final class CheckpointCodec {
     state.lastUnalignedTid = in.hasRemaining() ? in.getLong() : state.lastTid;
     state.commitCount = in.hasRemaining() ? in.getLong() : 0;
     return state;
+  }
+
+  private static void putClockHistory(ByteBuffer out, ClockHistory history) {
+    out.putLong(history.maxMicros()).putLong(history.disputedMicros());
+    out.putInt(history.steps().size());
+    for (BackwardStep step : history.steps()) {
+      out.putLong(step.lastTid()).putLong(step.fromMicros()).putLong(step.toMicros());
+    }
+  }
+
+  private static ClockHistory getClockHistory(ByteBuffer in) {
+    return new ClockHistory(
+        in.getLong(),
+        in.getLong(),
+        getList(in, () -> new BackwardStep(in.getLong(), in.getLong(), in.getLong())));
   }
 
   private static Epoch getEpoch(ByteBuffer in) {

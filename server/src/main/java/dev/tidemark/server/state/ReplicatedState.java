@@ -1,5 +1,6 @@
 package dev.tidemark.server.state;
 
+import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterIdentity.Ancestor;
 import dev.tidemark.protocol.CommitId;
@@ -54,6 +55,10 @@ public final class ReplicatedState {
   Set<CommitId> fences = Set.of();
   Timeline timeline = Timeline.EMPTY;
   OidHistory oidHistory = OidHistory.NOT_STARTED;
+
+  /** It stays empty below {@link FormatLevels#RELEASE_0_5}. */
+  ClockHistory clockHistory = ClockHistory.EMPTY;
+
   Map<Integer, Long> heapBytesByMemberId = Map.of();
 
   ReplicatedState(ClusterIdentity identity) {
@@ -90,6 +95,7 @@ public final class ReplicatedState {
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
     successor.timeline = Timeline.EMPTY;
+    successor.clockHistory = ClockHistory.EMPTY;
     return successor;
   }
 
@@ -121,6 +127,7 @@ public final class ReplicatedState {
     copy.fences = fences;
     copy.timeline = timeline;
     copy.oidHistory = oidHistory;
+    copy.clockHistory = clockHistory;
     copy.heapBytesByMemberId = heapBytesByMemberId;
     return copy;
   }
@@ -235,6 +242,10 @@ public final class ReplicatedState {
 
   public OidHistory getOidHistory() {
     return oidHistory;
+  }
+
+  public List<BackwardStep> listBackwardSteps() {
+    return clockHistory.listSteps(lastCommitTid);
   }
 
   public Timeline getTimeline() {

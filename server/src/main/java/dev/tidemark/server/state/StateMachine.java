@@ -294,6 +294,10 @@ public final class StateMachine {
     } finally {
       evaluator.releaseResult();
     }
+    if (next.formatLevel >= FormatLevels.RELEASE_0_5) {
+      next.clockHistory =
+          next.clockHistory.addCommit(next.lastCommitTid, changes.record().getTime());
+    }
     next.lastCommitTid = tid;
     next.commitCount++;
     appendChange(next, tid, commit.commitId(), changes.encodeInvalidation(), changes.record());

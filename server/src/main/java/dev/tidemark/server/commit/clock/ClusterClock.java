@@ -30,8 +30,7 @@ import java.util.function.Supplier;
  * <p>It outlives terms. The commit scheduler owns it.
  */
 public final class ClusterClock {
-  /** The difference up to which two clocks agree, and so the accuracy of a commit's time. */
-  static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
+  static final long TOLERANCE_MICROS = CommitTime.TOLERANCE_MICROS;
 
   static final long STANDALONE_STEP_DELAY_MICROS = TimeUnit.MINUTES.toMicros(10);
 
