@@ -1,7 +1,10 @@
-# Bug 1090: `split` with a final counted group is refused (open)
+# Bug 1090: `split` with a final counted group was refused
 
 - **Found by:** a model's independent test of this release's fixes, with real processes.
-- **Cause:** The fix of bug 903 makes only a final `+` or `*` possessive, and refuses every other repeated group.
-- **Next:** A possessive `{2,}` can match differently, because the second repetition may need the first to be undone. Writing out the
-  required repetitions avoids that. A small upper bound is safe anywhere.
-- **Test:** `known-bugs/cases/SplitRefusesFinalCountedGroup.java`, an expected failure.
+- **Symptom:** `openCollection` refused `split("(\\r?\\n){2,}")`, which 0.4 accepted.
+- **Cause:** The fix of bug 903 made only a final `+` or `*` possessive, and refused every other repeated group.
+- **Fix:** A final `X{n,m}` is evaluated as `X{n}X{0,m-n}+`. Counted groups are accepted anywhere while the product of their bounds is at most 100.
+- **Rejected:** A possessive `{2,}`. `(,,|,){2,}` matches `,,` only by undoing its first repetition.
+- **Remains:** A final `{n,}` on a group with an anchor, a back reference or a special group is still refused. The JDK ends a loop at an empty
+  repetition, so `(,|^){2,}` matches nothing at the start of `,a`, and its rewritten form would match the comma.
+- **Tests:** `SplitPatternsTest`, whose generated patterns now have counted quantifiers. One of its lines asserted the bug.

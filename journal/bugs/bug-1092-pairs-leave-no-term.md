@@ -1,6 +1,9 @@
-# Bug 1092: a search with about 32 character pairs cannot be intersected (open)
+# Bug 1092: a search with about 32 character pairs could not be intersected
 
 - **Found by:** a model's independent test of this release's fixes, with real processes.
-- **Cause:** `Words.getQueryKeys`, from the fix of bug 719, may use all 32 terms of a query, and leaves none for `intersect`.
-- **Next:** Choose between pairs and words once all terms are known.
-- **Test:** `known-bugs/cases/JapaneseSearchWithFilterThrows.java`, an expected failure.
+- **Symptom:** `intersect` threw `IllegalArgumentException` for a search of seven Japanese words, which worked in 0.4.
+- **Cause:** `Words.getQueryKeys`, from the fix of bug 719, could use all 32 terms of a query, and left none for `intersect`.
+- **Fix:** `SelectionChoice` keeps both forms of a query, and takes the words once the pairs and all other terms exceed 32. The order of the
+  calls does not change the choice.
+- **Rejected:** Reserving some terms only moves the limit. Dropping pairs would find texts that lack the word.
+- **Test:** `WordSearchTest.intersectionLooksUpPairsOnlyIfAllItsTermsFit`.

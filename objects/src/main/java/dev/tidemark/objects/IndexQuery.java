@@ -13,6 +13,7 @@ import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.EntrySelection;
 import dev.tidemark.objects.query.KeyCondition;
 import dev.tidemark.objects.query.PageToken;
+import dev.tidemark.objects.query.SelectionChoice;
 import dev.tidemark.objects.query.SelectionCounter;
 import dev.tidemark.objects.value.KeyCodec;
 import dev.tidemark.protocol.Limits;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,9 +75,10 @@ public final class IndexQuery<T, K, V> {
   private final CollectionVersion collection;
   private final Index<T, K, V> index;
   private final StoredIndex stored;
+  private final SelectionChoice choice;
+  private final EntrySelection selection;
 
   // Assigned only on a new copy.
-  private EntrySelection selection;
   private Condition condition = Condition.NONE;
 
   /** The keys of the entries that were passed to {@link #after}. */
@@ -102,7 +105,8 @@ public final class IndexQuery<T, K, V> {
         collection,
         index,
         stored,
-        new EntrySelection(new KeyCondition(index.name, stored.getHandle(), index.keyTypes)));
+        new SelectionChoice(
+            new EntrySelection(new KeyCondition(index.name, stored.getHandle(), index.keyTypes))));
   }
 
   private IndexQuery(
@@ -111,17 +115,18 @@ public final class IndexQuery<T, K, V> {
       CollectionVersion collection,
       Index<T, K, V> index,
       StoredIndex stored,
-      EntrySelection selection) {
+      SelectionChoice choice) {
     this.snapshot = snapshot;
     this.owner = owner;
     this.collection = collection;
     this.index = index;
     this.stored = stored;
-    this.selection = selection;
+    this.choice = choice;
+    this.selection = choice.getSelection();
   }
 
   public IndexQuery<T, K, V> equalTo(K key) {
-    return narrowKeys(Condition.WHOLE_KEY, selection.condition().narrowToKey(encodeKey(key)));
+    return narrowKeys(Condition.WHOLE_KEY, all -> all.narrowToKey(encodeKey(key)));
   }
 
   /**
@@ -129,8 +134,9 @@ public final class IndexQuery<T, K, V> {
    * keeps the order of the keys.
    */
   public IndexQuery<T, K, V> withAnyKey(Iterable<? extends K> keys) {
+    List<byte[]> encodedKeys = encodeKeys(keys);
     IndexQuery<T, K, V> query =
-        narrowKeys(Condition.WHOLE_KEY, selection.condition().narrowToKeys(encodeKeys(keys)));
+        narrowKeys(Condition.WHOLE_KEY, all -> all.narrowToKeys(encodedKeys));
     return index.definition.kind() == Kind.UNIQUE ? query : query.orderBySortValue();
   }
 
@@ -142,27 +148,26 @@ public final class IndexQuery<T, K, V> {
    */
   public IndexQuery<T, K, V> withAllKeys(Iterable<? extends K> keys) {
     checkMultiValued("withAllKeys");
-    Iterable<?> queryKeys =
+    List<byte[]> plainKeys = encodeKeys(keys);
+    List<byte[]> queryKeys =
         keys instanceof Words words && stored.getDefinition().hasSearchKeys()
-            ? words.getQueryKeys()
-            : keys;
-    List<KeyCondition> conditions =
-        encodeKeys(queryKeys).stream().map(selection.condition()::narrowToKey).toList();
-    if (conditions.isEmpty()) {
+            ? encodeKeys(words.getQueryKeys())
+            : plainKeys;
+    if (queryKeys.isEmpty()) {
       throw new IllegalArgumentException("withAllKeys needs at least one key, but keys is empty");
     }
     return addCondition(
         Condition.WHOLE_KEY,
-        selection
-            .withCondition(conditions.getFirst())
-            .addFilters(conditions.subList(1, conditions.size())));
+        choice.narrowToAllKeys(queryKeys, plainKeys.isEmpty() ? queryKeys : plainKeys));
   }
 
   /** Like {@link #withAllKeys} for two keys. The cached nodes of an index can answer it. */
   public IndexQuery<T, K, V> withBothKeys(K firstKey, K secondKey) {
     checkMultiValued("withBothKeys");
     return addCondition(
-        Condition.WHOLE_KEY, selection.narrowToPair(encodeKey(firstKey), encodeKey(secondKey)));
+        Condition.WHOLE_KEY,
+        choice.changeSelection(
+            1, each -> each.narrowToPair(encodeKey(firstKey), encodeKey(secondKey))));
   }
 
   /**
@@ -191,7 +196,7 @@ public final class IndexQuery<T, K, V> {
           "intersect needs two indexes that are not unique and have the same orderedBy, but they are %s and %s"
               .formatted(index, other.index));
     }
-    return withSelection(selection.intersect(other.selection));
+    return withSelection(choice.intersect(other.choice));
   }
 
   public IndexQuery<T, K, V> atLeast(K key) {
@@ -531,7 +536,7 @@ public final class IndexQuery<T, K, V> {
                     .formatted(current.stored.name(), index.name));
           }
         });
-    IndexQuery<T, K, V> copy = new IndexQuery<>(other, owner, current, index, stored, selection);
+    IndexQuery<T, K, V> copy = new IndexQuery<>(other, owner, current, index, stored, choice);
     copy.condition = condition;
     copy.descending = descending;
     return copy;
@@ -819,23 +824,26 @@ public final class IndexQuery<T, K, V> {
   }
 
   private IndexQuery<T, K, V> narrowToPrefix(byte[] prefix) {
-    return narrowKeys(Condition.PREFIX, selection.condition().narrowToPrefix(cutBound(prefix)));
+    return narrowKeys(Condition.PREFIX, all -> all.narrowToPrefix(cutBound(prefix)));
   }
 
   private IndexQuery<T, K, V> narrowToBounds(byte[] lowKey, byte @Nullable [] highKey) {
     return narrowKeys(
-        Condition.BOUND, selection.condition().narrowToInterval(new KeyInterval(lowKey, highKey)));
+        Condition.BOUND, all -> all.narrowToInterval(new KeyInterval(lowKey, highKey)));
   }
 
   private IndexQuery<T, K, V> narrowSortValues(byte[] lowKey, byte @Nullable [] highKey) {
-    return withSelection(selection.narrowSuffixes(new KeyInterval(lowKey, highKey)));
+    return withSelection(
+        choice.changeSelection(0, each -> each.narrowSuffixes(new KeyInterval(lowKey, highKey))));
   }
 
-  private IndexQuery<T, K, V> narrowKeys(Condition added, KeyCondition keys) {
-    return addCondition(added, selection.withCondition(keys));
+  private IndexQuery<T, K, V> narrowKeys(Condition added, UnaryOperator<KeyCondition> change) {
+    return addCondition(
+        added,
+        choice.changeSelection(0, each -> each.withCondition(change.apply(each.condition()))));
   }
 
-  private IndexQuery<T, K, V> addCondition(Condition added, EntrySelection narrowed) {
+  private IndexQuery<T, K, V> addCondition(Condition added, SelectionChoice narrowed) {
     Condition strongest = condition.compareTo(added) > 0 ? condition : added;
     boolean hasBound = condition == Condition.BOUND || added == Condition.BOUND;
     if (index.definition.kind() == Kind.MULTI_VALUED
@@ -851,10 +859,10 @@ public final class IndexQuery<T, K, V> {
   }
 
   private IndexQuery<T, K, V> copyQuery() {
-    return withSelection(selection);
+    return withSelection(choice);
   }
 
-  private IndexQuery<T, K, V> withSelection(EntrySelection newSelection) {
+  private IndexQuery<T, K, V> withSelection(SelectionChoice newSelection) {
     IndexQuery<T, K, V> copy =
         new IndexQuery<>(snapshot, owner, collection, index, stored, newSelection);
     copy.condition = condition;

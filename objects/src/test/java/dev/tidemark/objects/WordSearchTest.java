@@ -67,6 +67,37 @@ class WordSearchTest {
   }
 
   @Test
+  void intersectionLooksUpPairsOnlyIfAllItsTermsFit() {
+    insertArticle("w0 w1 パッケージ");
+    // It has the pairs of the word, but not the word.
+    insertArticle("w0 w1 パッ ッケ ケー ージ");
+    for (int addedCount = 0; addedCount < 32; addedCount++) {
+      for (int searchIndex : List.of(0, addedCount / 2, addedCount)) {
+        try (ObjectSnapshot snapshot = database.beginLatest()) {
+          var all = articles.select(snapshot, BY_WORD);
+          var query =
+              IntStream.rangeClosed(0, addedCount)
+                  .mapToObj(
+                      index ->
+                          index == searchIndex
+                              ? all.withAllKeys(Words.splitText("パッケージ"))
+                              : all.equalTo("w" + index % 2))
+                  .toList();
+          int expectedCount = addedCount + 4 <= 32 ? 2 : 1;
+          assertThat(query.stream().reduce(IndexQuery::intersect).orElseThrow().listValues())
+              .hasSize(expectedCount);
+          assertThat(
+                  query.stream()
+                      .reduce((inner, outer) -> outer.intersect(inner))
+                      .orElseThrow()
+                      .listValues())
+              .hasSize(expectedCount);
+        }
+      }
+    }
+  }
+
+  @Test
   void queryWithTooManyPairsLooksUpItsWords() {
     String text =
         IntStream.range(0, 31).mapToObj(number -> "w" + number + " ").collect(Collectors.joining())

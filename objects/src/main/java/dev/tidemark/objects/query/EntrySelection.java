@@ -76,6 +76,17 @@ public record EntrySelection(
     return new EntrySelection(condition, all, suffixes, Order.BY_SORT_VALUE);
   }
 
+  /** Keeps the members that have all {@code keys}, as entries of the first. */
+  EntrySelection narrowToAllKeys(List<byte[]> keys) {
+    List<KeyCondition> conditions = keys.stream().map(condition::narrowToKey).toList();
+    return withCondition(conditions.getFirst())
+        .addFilters(conditions.subList(1, conditions.size()));
+  }
+
+  int countTerms() {
+    return 1 + filters.size();
+  }
+
   /** Keeps the members that have both keys. The condition must select every key. */
   public EntrySelection narrowToPair(byte[] firstKey, byte[] secondKey) {
     KeyCondition first = condition.narrowToKey(firstKey);

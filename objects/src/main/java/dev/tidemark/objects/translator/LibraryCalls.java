@@ -198,7 +198,7 @@ final class LibraryCalls {
   private TypedExpression createSplit(String regex) {
     if (SplitPatterns.needsRecursion(regex)) {
       throw new UntranslatableException(
-          "splits at %s, which repeats a group before its end, so that a long text overflows the stack. A character class or a possessive quantifier does not"
+          "splits at %s, which repeats a group, so that a long text can overflow the stack. A character class, a possessive quantifier or a bound of up to 100 does not"
               .formatted(regex));
     }
     return TypedExpression.createList(

@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 
 class SplitPatternsTest {
   private static final List<String> ATOMS =
-      List.of(",", " ", "\\s", "[, ]", "[)+]", "\\)", "\\R", "\\Q)+\\E", "[^a]");
+      List.of(",", " ", "\\s", "[, ]", "[)+]", "\\)", "\\R", "\\Q)+\\E", "[^a]", "[(]", "\\(");
   private static final List<String> QUANTIFIERS =
-      List.of("", "", "?", "*", "+", "++", "+?", "{2,}");
+      List.of("", "", "?", "*", "+", "++", "+?", "{2,}", "{0,}", "{3,}", "{2}", "{1,3}", "{2,200}");
   private static final List<String> CHARACTERS = List.of(",", " ", "a", ")", "+", "\n", "\r\n");
 
   @Test
@@ -37,9 +37,35 @@ class SplitPatternsTest {
     String text = "a" + ", \n\r\n".repeat(100_000) + "b";
     for (String regex :
         List.of(
-            "(,|\\s)+", "[,\\s)+]+", "(,|\\s)++;?", "(\\s*,\\s*)+", "(, |\\R)+", "[,\\s]{2,}")) {
+            "(,|\\s)+",
+            "[,\\s)+]+",
+            "(,|\\s)++;?",
+            "(\\s*,\\s*)+",
+            "(, |\\R)+",
+            "[,\\s]{2,}",
+            "(,|\\s){2,}",
+            "(?:[,(]| |\\R){3,1000000}")) {
       assertThat(SplitPatterns.needsRecursion(regex)).as(regex).isFalse();
       assertThat(SplitPatterns.splitText(text, regex)).as(regex).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void countedGroupsAreAcceptedAndSplitAsInTheJdk() {
+    for (String regex :
+        List.of(
+            "(\\r?\\n){2,}",
+            "\\R{2,}",
+            "(,,|,){2,}",
+            "(,| ){1,3}a",
+            "(,|^){2,5}",
+            "(,|\\b){2,3}")) {
+      assertThat(SplitPatterns.needsRecursion(regex)).as(regex).isFalse();
+      for (String text : List.of("a\r\nb\r\n\n\nc", "a,,b, a,,,c", ",a,b")) {
+        assertThat(SplitPatterns.splitText(text, regex))
+            .as(regex)
+            .containsExactly(text.split(regex, 0));
+      }
     }
   }
 
@@ -50,7 +76,10 @@ class SplitPatternsTest {
                 "(,| )+;",
                 "((,| )+)",
                 "((,| )+;)+",
-                "(,| ){2,}",
+                "(,| ){2,};",
+                "(,| ){101,}",
+                "((,| ){1,20};){1,20}a",
+                "(,|^){2,}",
                 "(,| )*?;",
                 "\\R+;",
                 "[[a]b](,| )+;"))
