@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.objects.ObjectDatabase.Action;
+import dev.tidemark.testing.ExpectedFailure;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,6 +102,22 @@ class NewInstanceTest {
     Section renamed = new Section("archive", List.of(new Draft("Fog")));
     writeBeforeRead(tx -> tx.set(section, renamed), largeWriteCount, other);
     assertThat(oldCode.<Section>read(tx -> tx.get(section))).isEqualTo(renamed);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 704, message = "the copy has the license")
+  void copyWhoseTransactionNeverMeetsItsOriginalKeepsTheFieldOrIsRefused() {
+    Ref<Draft> original = createWithNewCode(TIDE);
+    Draft form = oldCode.read(tx -> tx.get(original));
+    Ref<Draft> copy;
+    try {
+      copy = oldCode.run(tx -> tx.create(new Draft(form.title() + ", revised")));
+    } catch (SchemaException _) {
+      return;
+    }
+    assertThat(readWithNewCode(copy))
+        .as("the copy has the license")
+        .isEqualTo(new Current.Draft("Tide, revised", "print"));
   }
 
   /** Between the two, it writes sections of 100 kB. */
