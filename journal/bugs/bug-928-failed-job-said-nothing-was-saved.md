@@ -9,6 +9,7 @@
   passes unchanged, so a limited certificate still gets `RefusedException`. An index build wraps every such failure after its definition.
 - **Rejected:** Rewording the message and keeping the type. The type itself makes the false claim.
 - **Failed first:** Wrapping the refusal of a damaged member in an index build broke five tests. The manual's repair depends on its code, so it passes.
-- **Remains:** `dropIndex`, `migrateTypes` and `tidemark index` still pass on the exception of one step. Repeating them is harmless.
+- **The same mistake elsewhere:** `dropIndex`, `dropCounts`, `dropMemberCount`, `migrateTypes`, `tidemark index` and a build that first starts the
+  rebuild of an old collection passed on the exception of one step. They now follow the same rule. The command keeps the exit code of the cause.
 - **Cost:** A program that catches `UnavailableException` to resume a job must catch the new type; it is an upgrade step.
-- **Test:** `JobOutcomeTest`, which injects four faults at every step of four jobs, and an outage at every step of a build.
+- **Test:** `JobOutcomeTest`, which injects four faults at every step of four jobs, an outage at every step of a build, a rebuild and a drop, and one into a migration.

@@ -8,6 +8,7 @@ import dev.tidemark.client.AmbiguousTimeException;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.UnavailableException;
+import dev.tidemark.objects.IncompleteJobException;
 import dev.tidemark.operations.GcCommand;
 import dev.tidemark.operations.backup.BackupCommand;
 import dev.tidemark.operations.backup.MergeCommand;
@@ -108,16 +109,23 @@ public final class Main {
         && failure.getCause() instanceof Exception cause) {
       return translateFailure(cause);
     }
-    if (failure instanceof TidemarkException) {
-      ExitCode code =
-          switch (failure) {
-            case UnavailableException _ -> ExitCode.UNAVAILABLE;
-            case AmbiguousTimeException _ -> ExitCode.USAGE;
-            case RefusedException refusal -> Failures.getExitCode(refusal.getCode());
-            default -> ExitCode.FAILURE;
-          };
-      return new CommandException(code, String.valueOf(failure.getMessage()), failure);
+    if (failure instanceof IncompleteJobException
+        && failure.getCause() instanceof Exception cause) {
+      String message =
+          "%s. The failed step alone: %s".formatted(failure.getMessage(), cause.getMessage());
+      return new CommandException(getExitCode(cause), message, failure);
     }
-    return failure;
+    return failure instanceof TidemarkException
+        ? new CommandException(getExitCode(failure), String.valueOf(failure.getMessage()), failure)
+        : failure;
+  }
+
+  private static ExitCode getExitCode(Exception failure) {
+    return switch (failure) {
+      case UnavailableException _ -> ExitCode.UNAVAILABLE;
+      case AmbiguousTimeException _ -> ExitCode.USAGE;
+      case RefusedException refusal -> Failures.getExitCode(refusal.getCode());
+      default -> ExitCode.FAILURE;
+    };
   }
 }

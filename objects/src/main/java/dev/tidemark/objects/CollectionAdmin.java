@@ -128,7 +128,7 @@ public final class CollectionAdmin {
    * @throws IncompleteIndexException if an index is outdated
    */
   public void finishBuilds() {
-    finishBuilds(_ -> true);
+    JobOutcome.runRemainingSteps("finishBuilds", this::finishAllBuilds);
   }
 
   /**
@@ -147,13 +147,16 @@ public final class CollectionAdmin {
       }
     }
     database.execute(tx -> openLifecycle(tx).startRebuild(names, List.of(), Set.of()));
-    finishBuilds();
+    JobOutcome.runRemainingSteps(
+        "rebuildIndexes",
+        "Resume it with finishBuilds or 'tidemark index build'",
+        this::finishAllBuilds);
   }
 
   /** See {@link IndexedCollection#dropIndex}. */
   public boolean dropIndex(String name) {
     boolean exists = database.run(transaction -> openLifecycle(transaction).startDrop(name));
-    removeDroppedMaps();
+    JobOutcome.runRemainingSteps("dropIndex", this::removeDroppedMaps);
     return exists;
   }
 
@@ -162,6 +165,10 @@ public final class CollectionAdmin {
     try (ObjectSnapshot snapshot = database.beginLatest()) {
       return new IndexChecker(snapshot, collectionOid).checkAll();
     }
+  }
+
+  void finishAllBuilds() {
+    finishBuilds(_ -> true);
   }
 
   void finishBuilds(Predicate<String> isSelected) {
@@ -177,7 +184,9 @@ public final class CollectionAdmin {
 
   boolean dropCounts(String name) {
     boolean exists = database.run(transaction -> openLifecycle(transaction).startCountsDrop(name));
-    removeDroppedMaps();
+    JobOutcome.runRemainingSteps(
+        name.equals(StoredCollection.MEMBER_COUNT_NAME) ? "dropMemberCount" : "dropCounts",
+        this::removeDroppedMaps);
     return exists;
   }
 

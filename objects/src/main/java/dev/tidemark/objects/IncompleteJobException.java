@@ -16,7 +16,8 @@ public final class IncompleteJobException extends TidemarkException {
 
   /**
    * Returns the number of members that the call is known to have inserted, changed or deleted. A
-   * commit with an unknown outcome may have saved more. It is 0 for an index build.
+   * commit with an unknown outcome may have saved more. For {@link ObjectDatabase#migrateTypes} it
+   * counts objects and map entries. It is 0 for the build or drop of an index.
    */
   public long getSavedCount() {
     return savedCount;

@@ -248,8 +248,7 @@ public final class IndexedCollection<T> {
                 != null)) {
       return;
     }
-    startRebuildIfUnprotected();
-    database.execute(transaction -> admin.openLifecycle(transaction).startMemberCount());
+    startBuild("buildMemberCount", IndexLifecycle::startMemberCount);
     JobOutcome.runRemainingSteps(
         "buildMemberCount", () -> admin.finishBuilds(StoredCollection.MEMBER_COUNT_NAME::equals));
   }
@@ -293,8 +292,7 @@ public final class IndexedCollection<T> {
     if (database.<Boolean>read(snapshot -> isComplete(snapshot, index))) {
       return;
     }
-    startRebuildIfUnprotected();
-    defineIndex(index);
+    startBuild("buildIndex", lifecycle -> lifecycle.startBuild(index));
     JobOutcome.runRemainingSteps(
         "buildIndex",
         () -> {
@@ -318,7 +316,7 @@ public final class IndexedCollection<T> {
    */
   public void rebuildIndexes() {
     database.execute(this::startRebuild);
-    JobOutcome.runRemainingSteps("rebuildIndexes", admin::finishBuilds);
+    JobOutcome.runRemainingSteps("rebuildIndexes", admin::finishAllBuilds);
   }
 
   /**
@@ -357,16 +355,26 @@ public final class IndexedCollection<T> {
   }
 
   /**
-   * No process can use the indexes of an unprotected collection. Those of another tokenizer serve
-   * other processes, so only {@link #rebuildIndexes} replaces them.
+   * Commits {@code change}, after the start of the rebuild of an unprotected collection, whose
+   * indexes no process can use. Those of another tokenizer serve other processes, so only {@link
+   * #rebuildIndexes} replaces them.
    */
-  private void startRebuildIfUnprotected() {
-    database.execute(
-        transaction -> {
-          if (!readCollection(transaction).isProtected) {
-            startRebuild(transaction);
-          }
-        });
+  private void startBuild(String methodName, Consumer<IndexLifecycle> change) {
+    boolean hasStartedRebuild =
+        database.run(
+            transaction -> {
+              boolean isUnprotected = !readCollection(transaction).isProtected;
+              if (isUnprotected) {
+                startRebuild(transaction);
+              }
+              return isUnprotected;
+            });
+    Runnable step = () -> database.execute(tx -> change.accept(admin.openLifecycle(tx)));
+    if (hasStartedRebuild) {
+      JobOutcome.runRemainingSteps(methodName, step);
+    } else {
+      step.run();
+    }
   }
 
   CollectionVersion readCollection(ObjectSnapshot snapshot) {

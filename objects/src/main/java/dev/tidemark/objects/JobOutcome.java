@@ -16,17 +16,28 @@ import java.util.function.ToIntFunction;
  */
 final class JobOutcome {
   private final String methodName;
+  private final String itemName;
   private final String remedy;
   private final LongAdder savedCount = new LongAdder();
   private volatile boolean hasUnknownOutcome;
 
   JobOutcome(String methodName, String remedy) {
+    this(methodName, "members", remedy);
+  }
+
+  /** {@code itemName} is the plural of what the job writes. */
+  JobOutcome(String methodName, String itemName, String remedy) {
     this.methodName = methodName;
+    this.itemName = itemName;
     this.remedy = remedy;
   }
 
-  /** Runs the steps of an index build that follow its first commit. */
+  /** Runs the steps of an index build or drop that follow its first commit. */
   static void runRemainingSteps(String methodName, Runnable steps) {
+    runRemainingSteps(methodName, "Call it again to resume", steps);
+  }
+
+  static void runRemainingSteps(String methodName, String remedy, Runnable steps) {
     try {
       steps.run();
     } catch (TidemarkException failure) {
@@ -36,8 +47,8 @@ final class JobOutcome {
       throw isJobFailure(failure) || namesDamagedMember
           ? failure
           : new IncompleteJobException(
-              "%s stopped after %s, and its earlier commits stay saved. Call it again to resume"
-                  .formatted(methodName, describeCause(failure)),
+              "%s stopped after %s, and its earlier commits stay saved. %s"
+                  .formatted(methodName, describeCause(failure), remedy),
               0,
               failure);
     }
@@ -53,12 +64,13 @@ final class JobOutcome {
         throw failure;
       }
       throw new IncompleteJobException(
-          "%s stopped after %s. It has saved its changes to %s%s members. %s"
+          "%s stopped after %s. It has saved its changes to %s%s %s. %s"
               .formatted(
                   methodName,
                   describeCause(failure),
                   hasUnknownOutcome ? "at least " : "",
                   count,
+                  itemName,
                   remedy),
           count,
           failure);
@@ -81,10 +93,11 @@ final class JobOutcome {
     return savedCount.sum();
   }
 
-  /** Returns whether it describes a member, a value or an index, and not a transaction. */
+  /** Returns whether it describes a member, a value, an index or a job, and not a transaction. */
   private static boolean isJobFailure(TidemarkException failure) {
     return failure instanceof MemberUpdateException
         || failure instanceof UniqueViolationException
+        || failure instanceof IncompleteJobException
         || failure instanceof SchemaException
         || failure instanceof IncompleteIndexException;
   }

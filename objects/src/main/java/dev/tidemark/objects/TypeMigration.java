@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,8 @@ final class TypeMigration {
 
   private final List<String> failures = new ArrayList<>();
   private long failureCount;
-  private long rewrittenCount;
+  private final JobOutcome outcome =
+      new JobOutcome("migrateTypes", "objects and map entries", "Call it again to resume");
 
   TypeMigration(ObjectDatabase database) {
     this.database = database.assumeDeclaredTypes();
@@ -62,6 +64,11 @@ final class TypeMigration {
 
   /** Migrates the objects in {@code [firstOid, endOidExclusive)}, and the maps that they hold. */
   MigrationReport migrateRange(long firstOid, long endOidExclusive) {
+    long rewrittenCount = outcome.runJob(() -> migrateAll(firstOid, endOidExclusive));
+    return new MigrationReport(rewrittenCount, failureCount, List.copyOf(failures));
+  }
+
+  private long migrateAll(long firstOid, long endOidExclusive) {
     for (long oid = firstOid; oid < endOidExclusive; ) {
       oid = migrateObjects(oid, endOidExclusive);
       while (!pendingMaps.isEmpty()) {
@@ -69,7 +76,11 @@ final class TypeMigration {
       }
       visitedRootOids.clear();
     }
-    return new MigrationReport(rewrittenCount, failureCount, List.copyOf(failures));
+    return outcome.getSavedCount();
+  }
+
+  private Batch commitBatch(Function<ObjectTransaction, Batch> body) {
+    return outcome.commitBatch(() -> database.run(body::apply), batch -> batch.rewrittenCount);
   }
 
   /** Migrates the first objects of the range with one snapshot, and returns the next OID. */
@@ -97,7 +108,7 @@ final class TypeMigration {
       Batch others = new Batch();
       long[] untypedOids = findUntypedObjects(versions, others);
       if (untypedOids.length > 0) {
-        addBatch(database.run(transaction -> rewriteObjects(transaction, untypedOids)));
+        addBatch(commitBatch(transaction -> rewriteObjects(transaction, untypedOids)));
       }
       addBatch(others);
       return versions.size();
@@ -163,7 +174,7 @@ final class TypeMigration {
       KeyInterval interval = new KeyInterval(lowKey, null);
       Batch batch;
       try {
-        batch = database.run(transaction -> rewriteEntries(transaction, map, interval));
+        batch = commitBatch(transaction -> rewriteEntries(transaction, map, interval));
       } catch (RefusedException refusal) {
         checkDamaged(refusal);
         addFailure(
@@ -266,7 +277,6 @@ final class TypeMigration {
   }
 
   private void addBatch(Batch batch) {
-    rewrittenCount += batch.rewrittenCount;
     batch.failures.forEach(this::addFailure);
     for (PersistentSortedMap<?, ?> map : batch.maps) {
       long rootOid = map.handle.rootOid();

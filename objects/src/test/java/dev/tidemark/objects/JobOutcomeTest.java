@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.client.CommitOutcomeUnknownException;
 import dev.tidemark.client.TidemarkClient;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the result or exception of each job with what it has saved. */
 class JobOutcomeTest {
@@ -93,6 +96,60 @@ class JobOutcomeTest {
       }
     }
     assertThat(storedCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dropIndex", "dropMemberCount", "rebuildIndexes", "finishBuilds"})
+  void anOutageAfterAChangeOfTheDefinitionsIsAnIncompleteJob(String methodName) {
+    int changedCount = 0;
+    for (int callIndex = 0; ; callIndex++) {
+      IndexedCollection<Item> items = createItems(ITEM_COUNT);
+      items.buildMemberCount();
+      if (methodName.equals("finishBuilds")) {
+        items.defineIndex(Index.declareMultiValued("byTag", Item.class, String.class, Item::tags));
+      }
+      Object definitions = database.read(tx -> tx.get(items.definitions));
+      remainingCallCount.set(callIndex);
+      Throwable failure =
+          catchThrowable(
+              () -> {
+                switch (methodName) {
+                  case "dropIndex" -> items.dropIndex(BY_NUMBER.name);
+                  case "dropMemberCount" -> items.dropMemberCount();
+                  case "rebuildIndexes" -> items.admin.rebuildIndexes(Set.of(BY_NUMBER.name));
+                  default -> items.admin.finishBuilds();
+                }
+              });
+      remainingCallCount.set(-1);
+      if (failure == null) {
+        break;
+      }
+      if (!definitions.equals(database.read(tx -> tx.get(items.definitions)))) {
+        changedCount++;
+        assertThat(failure)
+            .isInstanceOf(IncompleteJobException.class)
+            .hasMessageStartingWith(methodName)
+            .hasCauseInstanceOf(UnavailableException.class);
+      }
+    }
+    assertThat(changedCount).isPositive();
+  }
+
+  @Test
+  void anOutageOfAMigrationReportsTheRewrittenObjects() {
+    // An Item of release 0.1, in CBOR. A batch has at most 1,000.
+    byte[] untyped = HexFormat.of().parseHex("d9d9f78301644974656da2666e756d62657201647461677380");
+    database.execute(tx -> IntStream.range(0, 1500).forEach(_ -> tx.unwrap().create(untyped)));
+    ScanPosition all = database.planScan();
+
+    remainingCallCount.set(0);
+    assertThatThrownBy(() -> database.migrateTypes(all)).isInstanceOf(UnavailableException.class);
+    remainingCallCount.set(1);
+    IncompleteJobException failure =
+        catchThrowableOfType(IncompleteJobException.class, () -> database.migrateTypes(all));
+
+    assertThat(failure.getSavedCount()).isPositive();
+    assertThat(database.migrateTypes().rewrittenCount()).isEqualTo(1500 - failure.getSavedCount());
   }
 
   @Test
