@@ -117,6 +117,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] takeDamagedOids() {
+    return store.takeDamagedOids();
+  }
+
+  @Override
   public void requestMetadataScrub() {
     store.requestMetadataScrub();
   }

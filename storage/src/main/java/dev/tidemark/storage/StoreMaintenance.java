@@ -36,6 +36,14 @@ public interface StoreMaintenance {
    */
   default void requestChainMerge(long oid) {}
 
+  /**
+   * Returns the objects whose current versions a merge or {@link StoreWriter#apply} has found
+   * damaged since the last call. It omits those beyond a limit.
+   */
+  default long[] takeDamagedOids() {
+    return new long[0];
+  }
+
   /** Replaces a damaged record with an intact copy of the same version from another server. */
   void repair(Version version);
 

@@ -25,11 +25,13 @@ public final class Scrubber implements AutoCloseable {
   /** A start has better uses for the disk, but frequent restarts must not prevent every pass. */
   private static final Duration MAX_START_DELAY = Duration.ofMinutes(10);
 
+  private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int INDEX_ENTRY_BYTES = 16;
   private static final int SINGLE_READ_BYTES = 4 << 10;
   private static final int BATCH_BYTES = 512 << 10;
 
   private final RepairingStore store;
+  private final ChainRepairer chainRepairer;
   private final ServerCore core;
   private final Duration interval;
   private final long bytesPerSecond;
@@ -44,6 +46,7 @@ public final class Scrubber implements AutoCloseable {
   /** Starts a pass every {@code interval}. A {@code bytesPerSecond} of 0 turns it off. */
   public Scrubber(RepairingStore store, ServerCore core, Duration interval, long bytesPerSecond) {
     this.store = store;
+    this.chainRepairer = new ChainRepairer(store, () -> closed.getCount() == 0);
     this.core = core;
     this.interval = interval;
     this.bytesPerSecond = bytesPerSecond;
@@ -126,9 +129,20 @@ public final class Scrubber implements AutoCloseable {
     }
   }
 
+  /** Runs the {@link ChainRepairer} meanwhile. */
   private boolean pauseUnlessClosed(long nanos) {
+    long startNanos = System.nanoTime();
     try {
-      return !closed.await(nanos, TimeUnit.NANOSECONDS);
+      while (true) {
+        chainRepairer.repairDueObjects(System.nanoTime());
+        long remainingNanos = nanos - (System.nanoTime() - startNanos);
+        if (closed.await(Math.min(remainingNanos, REPAIR_INTERVAL_NANOS), TimeUnit.NANOSECONDS)) {
+          return false;
+        }
+        if (remainingNanos <= REPAIR_INTERVAL_NANOS) {
+          return true;
+        }
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return false;

@@ -109,7 +109,7 @@ final class ChainMerger {
         taskIndex -> {
           int start = taskIndex * CHAINS_PER_WORKER_TASK;
           int end = Math.min(oids.size(), start + CHAINS_PER_WORKER_TASK);
-          var _ = mergeReadableChains(oids.subList(start, end), true);
+          mergeReadableChains(oids.subList(start, end), true).forEach(store.damageReports::addOid);
         });
   }
 

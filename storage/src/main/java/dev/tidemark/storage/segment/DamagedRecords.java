@@ -28,5 +28,6 @@ final class DamagedRecords {
     long address = store.hotWriter.getNextAddress(header.getRecordBytes());
     store.hotWriter.appendBytes(MemorySegment.ofArray(header.encodeHeader()));
     store.replaceEntry(oid, IndexPage.encodeTidWord(tid, kind), oldAddress, address);
+    store.damageReports.addOid(oid);
   }
 }

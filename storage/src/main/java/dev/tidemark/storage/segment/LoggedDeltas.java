@@ -76,7 +76,7 @@ final class LoggedDeltas {
 
   private long appendDamaged(long tid, long oid, byte[] payload) {
     logger.warn(
-        "Object {} of TID {} is a delta against its version of TID {}, which is damaged in {}. A load or the scrubber will repair it from a peer",
+        "Object {} of TID {} is a delta against its version of TID {}, which is damaged in {}. It will be repaired from a peer",
         oid,
         tid,
         DeltaCodec.getBaseTid(payload),

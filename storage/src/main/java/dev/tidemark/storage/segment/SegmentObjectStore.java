@@ -428,6 +428,11 @@ public final class SegmentObjectStore implements ObjectStore {
   }
 
   @Override
+  public long[] takeDamagedOids() {
+    return store.damageReports.takeOids();
+  }
+
+  @Override
   public void requestMetadataScrub() {
     maintenance.requestMetadataScrub();
   }

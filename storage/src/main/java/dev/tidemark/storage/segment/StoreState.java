@@ -45,6 +45,7 @@ final class StoreState implements AutoCloseable {
   final ObjectIndex index;
   final HistoryMeter history;
   final ExportLinks exportLinks;
+  final DamageReports damageReports = new DamageReports();
 
   /** Receives new versions. */
   final SegmentWriter hotWriter;

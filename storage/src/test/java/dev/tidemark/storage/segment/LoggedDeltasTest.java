@@ -31,9 +31,11 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
   private static final Path DIRECTORY = Path.of("/store");
   private static final long OID = 3;
   private static final int DATA_BYTES = 1500;
+  private static final Duration MAX_CHAIN_AGE = Duration.ofDays(1);
 
   private final MemoryDisk disk = new MemoryDisk(0);
   private final byte[] data = new byte[DATA_BYTES];
+  private long nowNanos;
   private boolean resident = true;
   private int blockingReadCount;
   private int residentReadCount;
@@ -94,6 +96,22 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
     assertLoadIsDamaged(tid);
     assertThat(blockingReadCount).isLessThanOrEqualTo(2 * (Patch.MAX_CHAIN_LENGTH + 2));
     assertRepairResumesChain();
+  }
+
+  @Test
+  void aMergeReportsADamagedChain() throws IOException {
+    disk.damageBytes(
+        DIRECTORY.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES + 100, new byte[8]);
+    applyDelta();
+    assertThat(store.takeDamagedOids()).isEmpty();
+
+    nowNanos += MAX_CHAIN_AGE.toNanos();
+    for (int step = 0; step < 10; step++) {
+      store.runBackgroundStep();
+    }
+
+    assertThat(store.takeDamagedOids()).containsExactly(OID);
+    assertThat(store.takeDamagedOids()).isEmpty();
   }
 
   @ParameterizedTest
@@ -211,10 +229,9 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
   private void openStore() {
     store =
         SegmentObjectStore.open(
-            new StoreEnvironment(disk, () -> 0, this::openCountingFile, false),
+            new StoreEnvironment(disk, () -> nowNanos, this::openCountingFile, false),
             DIRECTORY,
-            new SegmentSettings(
-                0.2, 1 << 20, 64 << 10, 16 << 10, Duration.ZERO, Duration.ofDays(1)));
+            new SegmentSettings(0.2, 1 << 20, 64 << 10, 16 << 10, Duration.ZERO, MAX_CHAIN_AGE));
   }
 
   /** Counts the reads of segments, and reads nothing without blocking unless {@link #resident}. */

@@ -1,0 +1,54 @@
+# Deltas in the replicated log
+
+## Problem
+
+At 4x on three servers, `vandel` wrote 21 KB a transaction, and 10.9 of them were the log, although nine updates in ten change a twentieth of their object. The least is 3.6.
+On separate machines, replication also [filled the primary's link](time-table.md). Deltas in the log had been rejected three times ([candidates](candidates.md#deltas-in-votes-and-in-the-log),
+[short paths](short-paths.md#deltas-in-the-log-not-built), [patches](patches.md#plain-objects)), each time because apply would have to read the base.
+
+The constraint: **the primary must not be able to log an entry that a server cannot apply.** Bugs 412, 762 and 841 were such entries.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Apply rebuilds the whole version, and repairs a damaged base from a peer | Rejected by calculation. Apply waits up to 10 s for each damaged object, and still needs a result if no peer has it. After a reboot, a replay or a catch-up reads a cold base for each write: 36,000 random reads for each second of 4x. It adds 6 µs a write to each apply thread, before the store encodes its own delta |
+| A delta against the primary's last *whole* record, which is the store's own format | **Unsafe.** Another server may have merged that chain and reclaimed the record. Only the current version exists on every server |
+| Apply composes the logged delta with the stored one, so that a load stays at two reads | Not built. It reads the previous delta, which is cold after a reboot, and it cannot check its result without the base. Cumulative deltas also write more: about 610 bytes an update against 520 at a depth of three, by calculation |
+| The client sends the delta | Not built. It changes the protocol, and the primary would have to read the base before it may validate. It would save the forwarded votes too, 2.2 KB a transaction |
+| The store refers to the log's bytes | Rejected. It saves the store's copy, not the link's, and compaction would then decide when the log is purged |
+| A better compressor | Rejected. The workload's bytes are half random, and LZ4 already reaches 58% |
+| **A delta against the previous version, which apply appends without a read** | Chosen. One server encodes, where each of three did |
+
+## Design
+
+1. `WriteDeltas` encodes on the thread that decodes the vote: an event loop, or a load thread for a large vote. It takes only a base that is in memory. `DeltaCodec.encodeDelta` decodes
+   each result and compares it with the client's bytes.
+2. When the vote is proposed, it holds its locks. A delta is used only if its base's TID is still the object's current one; otherwise the whole version is logged.
+3. The log holds it as a write whose envelope has the kind `PATCH`, as it holds map operations. So the entry's layout, staging and the log's files are unchanged.
+4. `LoggedDeltas` appends it as the store's existing delta record, whose skip address may now name another delta. It ends a long chain with a whole record if the chain is in memory.
+
+## Why it is safe
+
+| Case | Result |
+|---|---|
+| The base is in flight | A writer holds its lock until it is applied, so step 2 sees only applied versions, and none follows before this commit. Conflict detection rests on the same rule |
+| The base or the delta is dropped at a change of primary | An entry is applied only in its primary's term and sequence, and a new primary validates only after its epoch is applied. A fenced commit changes nothing |
+| Servers merge, compact and trim at different times | The base is the current version, which none of them removes. Its uncompressed bytes are the same everywhere, and the delta is between those |
+| Replay over a checkpoint; a store copy | A store that has the commit skips it. Otherwise the store ends at the previous commit, which `StateMachine` checks |
+| The base is damaged on one server | Apply does not read it. The new version loads as damaged there, and a peer repairs it. This is the state of a stored delta whose base is damaged later |
+| A chain of 64 that is damaged; a base with another TID or kind, or none | Apply stores a record that fails its checksum, as a store copy does for an unreadable version, and continues. So a chain and the work on it are bounded |
+| The base has other bytes, which no known fault causes | The result includes the client's checksum, which each load verifies. It loads as damaged, and is never served |
+| The base is damaged on every server | The primary cannot read it, and logs the whole version. If the damage comes after that read, or only the primary's page cache was intact, the object is lost, and no server stops. **This is the cost:** the log no longer holds a further copy, and a delta heals no damaged copy |
+| A standalone server | One damaged base would lose a commit that its log used to hold. It logs whole versions |
+| Apply's memory | One object of at most 64 KiB and 64 records of at most 8 KiB, whatever the entry and the state |
+| A rolling upgrade | Only at level 4, which the primary has applied before it encodes. Release 0.4 stops at the entry that raises the level, and refuses such directories and backups |
+| A client sends such an envelope | Refused by the existing check that a write is an object or a map write |
+
+Of the readers of entries, `StateMachine` serves the primary, standbys, read replicas, replay, `member recover` and `member convert`. `EntryPrefetcher`, `ApplyGate`, `HistoryEnd` and `ReplayGuard` use only map writes,
+types, TIDs and sizes. The change log and the invalidations hold OIDs. Backups, exports, store copies, repairs, `verify`, pushes and loads read the store, which returns whole versions.
+The servers' own objects, such as the access policy, stay whole, since apply loads them.
+
+**Found in the review:** an overwrite used to replace a damaged base. With deltas, an object that a server never loads stays damaged there, its chain cannot be merged, and all later segments of patches are kept
+until the scrubber's next pass, up to a week later. So a failed merge now reports the object, and `ChainRepairer` repairs it at once. That also covers the store's own deltas and the patches of nodes.
+
