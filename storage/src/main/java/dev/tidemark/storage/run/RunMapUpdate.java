@@ -252,8 +252,8 @@ final class RunMapUpdate {
     state.taskBytes = 0;
     state.sealedBytesByTable.keySet().retainAll(root.tables());
     for (LogTable table : root.tables().subList(0, root.tables().size() - 1)) {
-      state.taskBytes += state.sealedBytesByTable.getOrDefault(table, limits.getTableBytes());
-      startTask(state, table, () -> computeFlush(table, limits));
+      int inputBytes = state.sealedBytesByTable.getOrDefault(table, limits.getTableBytes());
+      startTask(state, table, inputBytes, () -> computeFlush(table, limits));
     }
     RunReader reader = createReader(RunReader.Mode.BLOCKING);
     for (Merge merge : root.merges()) {
@@ -261,17 +261,22 @@ final class RunMapUpdate {
           tryStep(
               () -> {
                 BufferNode node = NodePath.findNode(reader, root.top(), merge.address()).node();
-                state.taskBytes += Run.sumRuns(node.runs(), Run::sizeBytes);
-                startTask(state, merge, () -> computeMerge(merge, node, limits, mergeLoop));
+                long inputBytes = Run.sumRuns(node.runs(), Run::sizeBytes);
+                startTask(
+                    state, merge, inputBytes, () -> computeMerge(merge, node, limits, mergeLoop));
               });
     }
   }
 
-  private void startTask(RunMapState state, Object key, Supplier<RunMerger.Result> computation) {
+  private void startTask(
+      RunMapState state, Object key, long inputBytes, Supplier<RunMerger.Result> computation) {
+    state.taskBytes += inputBytes;
     if (!state.tasks.containsKey(key)) {
       MergeTask task = new MergeTask(computation, runs.createFailureListener(rootOid));
       state.tasks.put(key, task);
-      runs.parallelReads.executor().execute(task);
+      // Apply does not wait for the budget: it computes a due merge that has not started.
+      MergeBudget budget = runs.mergeBudget;
+      runs.parallelReads.executor().execute(() -> budget.runMerge(inputBytes, task));
     }
   }
 

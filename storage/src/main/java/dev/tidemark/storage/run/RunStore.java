@@ -35,6 +35,7 @@ public final class RunStore {
   final StoreReader store;
   final RunCache cache;
   final ParallelLoop parallelReads;
+  final MergeBudget mergeBudget;
 
   /** For each map, the inputs of started merges that could be neither read nor repaired. */
   private final Map<Long, Set<Long>> damagedInputsByRoot = new ConcurrentHashMap<>();
@@ -50,7 +51,8 @@ public final class RunStore {
   /**
    * Creates the reader of all run maps in {@code store}.
    *
-   * @param capacityBytes bounds the cache, and again the finished merges of idle maps
+   * @param capacityBytes bounds the cache, again the finished merges of idle maps, and again the
+   *     input of running merges
    * @param parallelReads its executor also runs the merges
    */
   public RunStore(StoreReader store, long capacityBytes, ParallelLoop parallelReads) {
@@ -58,6 +60,7 @@ public final class RunStore {
     this.store = store;
     this.capacityBytes = capacityBytes;
     cache = new RunCache(store, capacityBytes);
+    mergeBudget = new MergeBudget(capacityBytes);
   }
 
   /** Returns whether {@code rootOid} is now the root of a run map that the servers own. */
