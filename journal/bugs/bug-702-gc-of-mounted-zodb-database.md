@@ -12,8 +12,8 @@
 - **Protocol:** `CollectGarbage` has a tagged field with two flags. If it is absent, a request with verified references counts as a pack, so the agent of
   0.4 keeps working. The agent's own protocol is unchanged: a pack overrides the primary's check, and the worker checks again in the commit that precedes it.
 - **Rejected:** Requiring `pack-gc true` everywhere, after which ordinary packs would stop freeing space.
-- **Cost:** A database from release 0.3 or from `tidemark import` needs `pack-gc true`, even if it was never mounted, because exports do not carry the
-  state. Carrying it needs a new version of the export format. A site whose agent has only the role `read` cannot be the first to mount a database.
+- **Cost:** A database from release 0.3 or from an export of 0.4 needs `pack-gc true`, even if it was never mounted. Later exports
+  [carry the state](bug-1153-export-omits-zodb-state.md). A site whose agent has only the role `read` cannot be the first to mount a database.
 - **Remains:** A `Data.fs` has no place for the flag. Its import counts as never mounted until the mounting site has opened it.
 - **Tests:** `CollectionGuardsTest` (each state on the primary), and `test_collection.py` (the command and pack on mounted, read-only, restored, imported
   and copied databases).

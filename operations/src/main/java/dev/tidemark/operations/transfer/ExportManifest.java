@@ -3,10 +3,12 @@ package dev.tidemark.operations.transfer;
 import dev.tidemark.operations.archive.Archive;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.protocol.HistoryPosition;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.server.access.AccessPolicy;
 import dev.tidemark.server.command.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,9 +20,16 @@ import tools.jackson.databind.node.ObjectNode;
  * all at the TID of {@code position}.
  *
  * @param accessPolicy the JSON of the {@link AccessPolicy}; empty if the database has none
+ * @param clientState the object {@link Limits#CLIENT_STATE_OID} in hexadecimal; empty if it is
+ *     absent
  */
 public record ExportManifest(
-    String format, HistoryPosition position, long nextOid, List<Part> parts, String accessPolicy) {
+    String format,
+    HistoryPosition position,
+    long nextOid,
+    List<Part> parts,
+    String accessPolicy,
+    String clientState) {
   public static final String FORMAT = "tidemark-export/3";
   private static final int VERSION_1_OIDS_PER_PART = 32_768;
 
@@ -44,16 +53,17 @@ public record ExportManifest(
 
   private record PartIdentity(long snapshotTid, long endOid, long objectCount, ArchiveFile file) {}
 
-  /** Creates the manifest of a database without an access policy. */
+  /** Creates the manifest of a database without an access policy and a client's state. */
   public ExportManifest(String format, HistoryPosition position, long nextOid, List<Part> parts) {
-    this(format, position, nextOid, parts, "");
+    this(format, position, nextOid, parts, "", "");
   }
 
   public static ExportManifest readFrom(Archive archive) throws IOException {
     return archive
         .readManifest()
-        // Release 0.4 omits the field, and ignores it.
+        // Release 0.4 omits these fields, and ignores them.
         .addDefault("accessPolicy", "")
+        .addDefault("clientState", "")
         .decode(ExportManifest.class, FORMAT, ExportManifest::addMissingFields);
   }
 
@@ -73,6 +83,12 @@ public record ExportManifest(
     return accessPolicy.isEmpty()
         ? Optional.empty()
         : Optional.of(AccessPolicy.decode(accessPolicy.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  Optional<byte[]> findClientState() {
+    return clientState.isEmpty()
+        ? Optional.empty()
+        : Optional.of(HexFormat.of().parseHex(clientState));
   }
 
   boolean isComplete() {

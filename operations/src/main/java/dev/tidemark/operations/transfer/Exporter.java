@@ -27,6 +27,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -90,18 +91,16 @@ final class Exporter {
       List<Part> earlierParts = previous == null ? List.of() : previous.parts();
       boolean reusable = collectChanges(earlierParts, tid);
       List<Part> parts = new ArrayList<>(earlierParts);
-      // In releases up to 0.3, an application could claim the policy's OID for its own object.
-      byte[] policy =
-          location.nextOid() > Limits.ACCESS_POLICY_OID
-              ? null
-              : pin.loadVersion(Limits.ACCESS_POLICY_OID).data();
       ExportManifest manifest =
           new ExportManifest(
               ExportManifest.FORMAT,
               location.position(),
               location.nextOid(),
               parts,
-              policy == null ? "" : new String(policy, StandardCharsets.UTF_8));
+              new String(
+                  loadReservedObject(pin, location, Limits.ACCESS_POLICY_OID),
+                  StandardCharsets.UTF_8),
+              HexFormat.of().formatHex(loadReservedObject(pin, location, Limits.CLIENT_STATE_OID)));
       archive.writeManifest(manifest);
       Progress progress = new Progress("Exporting", countIssuedOids(0, manifest.nextOid()));
       ObjectDownload download = new ObjectDownload(cluster, location.position());
@@ -125,6 +124,12 @@ final class Exporter {
       recordParts(manifest, written);
       return manifest;
     }
+  }
+
+  /** Returns no bytes if the object is absent, or an application's: 0.3 could claim {@code oid}. */
+  private static byte[] loadReservedObject(ReadTransaction pin, Location location, long oid) {
+    byte[] data = location.nextOid() > oid ? null : pin.loadVersion(oid).data();
+    return data == null ? new byte[0] : data;
   }
 
   /** Returns a plan whose index is negative after the last part. */

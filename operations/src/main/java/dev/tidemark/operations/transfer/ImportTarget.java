@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -96,8 +97,11 @@ final class ImportTarget {
         stored.kind() == ImportMarker.NODE_ADMITTING_KIND);
   }
 
-  /** Deletes the marker, provided that the database has exactly {@code exportedOids}. */
-  void completeImport(long markerTid, Roaring64Bitmap exportedOids) {
+  /**
+   * Deletes the marker and creates {@code clientState}, provided that the database has exactly
+   * {@code exportedOids}.
+   */
+  void completeImport(long markerTid, Roaring64Bitmap exportedOids, Optional<byte[]> clientState) {
     // The transaction precedes the listing, so a restore after the listing fails its commit.
     try (Transaction deletion = beginMarkerDeletion(markerTid)) {
       Roaring64Bitmap differingOids = listOids(deletion.getSnapshotTid());
@@ -105,6 +109,8 @@ final class ImportTarget {
       if (!differingOids.isEmpty()) {
         throw createRestoreError();
       }
+      clientState.ifPresent(
+          data -> deletion.storeIfCurrent(Limits.CLIENT_STATE_OID, 0, data, References.of()));
       deletion.commit();
     }
   }

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -90,6 +91,7 @@ final class Importer {
               .formatted(manifest.nextOid(), Limits.END_CLIENT_OID));
     }
     // The marker takes the database out of service, so all that can be refused is refused first.
+    Optional<byte[]> clientState = manifest.findClientState();
     reader.forEachBatch("Checking", this::inspectObjects);
     referencedOids.andNot(exportedOids);
     String source = "export " + manifest.computeId();
@@ -133,7 +135,7 @@ final class Importer {
       throw refusal;
     }
     if (marker != null) {
-      target.completeImport(marker.tid(), exportedOids);
+      target.completeImport(marker.tid(), exportedOids, clientState);
     }
     return new Result(createdCount.sum(), referencedOids.getLongCardinality());
   }
@@ -240,10 +242,16 @@ final class Importer {
     reader.forEachBatch("Comparing", this::compareObjects);
     Roaring64Bitmap otherOids = presentOids.clone();
     otherOids.andNot(exportedOids);
+    boolean isComplete =
+        presentOids.getLongCardinality() - otherOids.getLongCardinality()
+            == exportedOids.getLongCardinality();
+    if (isComplete && !manifest.clientState().isEmpty()) {
+      otherOids.removeLong(Limits.CLIENT_STATE_OID); // The import's last commit has created it.
+    }
     if (!otherOids.isEmpty()) {
       throw ImportTarget.createOtherDataError(otherOids.first());
     }
-    return presentOids.getLongCardinality() == exportedOids.getLongCardinality();
+    return isComplete;
   }
 
   private void compareObjects(List<ArchivedObject> batch) {
