@@ -15,7 +15,12 @@ Pausing all reads for one fault keeps it near 30 s; a restore for each read woul
 
 | Difference | Result |
 |---|---|
-| An export after a restore had empty descriptions | [Bug 703](bugs/bug-703-expired-metadata.md); they are now marked as expired |
+| An export after a restore had empty descriptions | [Bug 703](bugs/bug-703-expired-metadata.md); they are now [stored](zodb-details.md) |
 | After a trim, an iterator with a start yields deletions for the parts of collected blobs | Tolerated after a trim only; see [bug 1022](bugs/bug-1022-export-deletes-blob-part.md) |
+
+**The Java API and the commands.** `DamagedChangeLogTest` covers damage. `ExpiredHistoryTest` runs twelve reads with a bound and three lists of the
+latest entries after a trim, the change log's expiry and a restore, and also trims during the lists. It reads each snapshot of an import, and
+absent objects, maps and TIDs. It found no fault. Its first version compared an imported database with its source at the source's TIDs; the
+objects are rightly absent there, since it is another database.
 
 **Not covered.** Damage on a server, several servers, and deleted or unlinked objects.

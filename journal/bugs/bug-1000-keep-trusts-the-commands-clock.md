@@ -10,5 +10,5 @@
   `merge-backup` has no server, and takes the backup's last TID as the second clock.
 - **Rejected:** The last TID as the only clock. It stands still in an idle database, where `--follow` would add bases without ever deleting one.
 - **Cost:** Downtime does not count, and the timeline's sparse samples keep up to 7% more. A `gc --keep` within that margin of the retained history can be refused.
-- **Remains:** ZODB's `pack(days=)` passes an absolute time that ZODB computes from the caller's clock. The storage cannot tell it from a time that the user chose.
+- **ZODB's `pack(days=)`** had the same mistake: [bug 1150](bug-1150-pack-trusts-the-callers-clock.md).
 - **Tests:** `WrongClockTest` (generic), `BackupLifecycleTest.retentionDeletesABaseOnlyIfTheClustersClockAgrees`.

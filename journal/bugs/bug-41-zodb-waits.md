@@ -59,12 +59,21 @@ signal, so it still releases them after 7 s, before its own vote times out.
 It moves the limit from 1 s to 7 s, and does not help when the deadlock is real or the first database conflicts. For that, every slow vote across
 databases would commit once a second without any fault, to an object that mounts and packs write too. Votes that outlive their agent were not tried.
 
-**Why it stays.** A transaction whose repeated vote waits gets the same replies whether the holder waits for its later vote or is only slow. In the first run it must release that vote, or deadlock; in the
-second, the release causes this bug. The two databases share no lock table that could tell them apart. Only a vote that cannot be lost avoids the choice, and that means logging votes, a change of consensus.
-Without it, a conflict in the first database while its vote is lost gives the same `FinishFailedError`, as it did in 0.2. The error is never retried, and states that nothing was saved.
+**Fixed: finishing the later votes.** All those tries chose between keeping and releasing the later votes, which cannot be decided: the
+replies are the same whether the holder waits for one of them or is only slow. But a third way ends their locks too. Once another resource
+has committed, the transaction's outcome is decided, so after 1 s it finishes the later databases, and then waits for the first with no
+lock held. A competitor is still voting, and gets an ordinary conflict. While no resource has committed, it releases them as before, because
+a conflict then saves nothing at all. The call stack tells which case it is. A repeated vote is also sent again after the agent's timeout,
+for up to 60 s, if the cluster answers: a holder of 15 s had ended it without any conflict.
+
+**Cost.** If the first database then does conflict, the later ones are saved beside the earlier resource. Before, only that resource was.
+
+**What no design prevents.** A commit that really conflicts while a vote is lost still gives `FinishFailedError`, with one database or
+several. The primary cannot tell a dead agent from a slow one. Either it keeps that agent's locks without a limit, and one dead host blocks
+their objects for good, or it drops them at some time, after which a competitor may commit. Logged votes would move that time past a
+failover, and not remove it.
 
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
-Expected failure: `test_slow_repeated_vote_keeps_the_later_vote`.
 
 ## A writer starved behind slow read checks
 

@@ -5,6 +5,5 @@
 - **Cause:** The oldest retained state was cut at `stop`, which dropped every object that had changed since.
 - **Fix:** Without a `start`, that state is yielded whole. With one it is cut as before, since the next range has the rest.
 - **Rejected:** A refusal would end every default run of zc.zodbdgc, whose `stop` is a day or more ago.
-- **Remains:** The caller gets serials above `stop`. References that existed only in expired revisions are invisible, so by reasoning a
-  reference that moves between two databases during such a run can still be missed.
+- **Replaced:** The caller then got serials above `stop`. See [bug 1151](bug-1151-iterator-passes-its-stop.md) for the present rule.
 - **Test:** `check_iterator_with_stop` of the [generic test](../zodb-history-reads.md).

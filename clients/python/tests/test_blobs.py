@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 import ZODB
 from BTrees.Length import Length
-from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
 from ZODB.blob import Blob
 from ZODB.POSException import ConflictError, UndoError, Unsupported
@@ -328,11 +327,27 @@ def test_small_blobs_leave_the_commit_after_32_mib(deployment):
         assert labels.count("tidemark blob chunks") == 2100 - 2048
 
 
-@expected_failure(bug=805, message="The replaced bytes remain")
-def test_pack_without_collection_frees_replaced_bytes(shared_deployment):
-    with open_database(shared_deployment, pack_gc=False) as database:
-        for content in CONTENT, b"small":
-            with database.transaction() as connection:
-                write_blob(connection.root().setdefault("blob", Blob()), content)
-        database.pack()
+def test_pack_without_collection_frees_replaced_bytes(deployment):
+    with open_database(deployment, pack_gc=False) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root["unlinked"] = unlinked = Blob(b"another database may refer to it")
+        for content in CONTENT, b"undoable":
+            with manager:
+                write_blob(root.setdefault("blob", Blob()), content)
+                root.pop("unlinked", None)
+        pack_seconds = time.time()
+        with manager:
+            write_blob(root["blob"], b"current")
+
+        database.pack(pack_seconds)
+
         assert database.getSize() < len(CONTENT) / 10, "The replaced bytes remain"
+        with manager:
+            database.undo(database.undoLog(0, 1)[0]["id"], manager.get())
+    deployment.clear_agent_cache()
+    with open_database(deployment) as database, database.transaction() as connection:
+        with connection.root()["blob"].open() as file:
+            assert file.read() == b"undoable"
+        with connection.get(unlinked._p_oid).open() as file:
+            assert file.read() == b"another database may refer to it"

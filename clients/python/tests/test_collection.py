@@ -12,9 +12,12 @@ from BTrees.OOBTree import OOBTree
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from transaction import TransactionManager
-from ZODB.POSException import POSKeyError, UndoError
+from ZODB.Connection import TransactionMetaData
+from ZODB.MappingStorage import MappingStorage
+from ZODB.POSException import POSKeyError, ReadConflictError, UndoError
 from ZODB.serialize import referencesf
-from ZODB.utils import load_current, z64
+from ZODB.tests.hexstorage import HexStorage
+from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import AgentError, TidemarkStorage
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
@@ -171,3 +174,88 @@ def test_mount_that_cannot_be_recorded_raises(deployment, monkeypatch):
             database.open(TransactionManager())
     run_gc(deployment)
     assert not has_object(deployment, oid)
+
+
+def test_export_carries_that_the_database_was_never_mounted(create_deployment, tmp_path):
+    source, target = create_deployment(), create_deployment()
+    oid = create_unlinked_object(source)
+    source.run("export", "--servers", source.servers, "--output", tmp_path / "export")
+    target.run("import", "--servers", target.servers, "--input", tmp_path / "export")
+    with open_database(target) as database:
+        database.pack()
+    assert not has_object(target, oid)
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+def test_undo_finds_a_link_that_no_reference_list_has(deployment, is_wrapped):
+    with closing(ZODB.DB(HexStorage(MappingStorage()))) as source:
+        manager, root = open_connection(source)
+        with manager:
+            root.update(folder=PersistentMapping(), featured=PersistentMapping())
+        with manager:
+            root["folder"][0] = article = PersistentMapping()
+        with manager:
+            root["featured"][0] = article
+        # Without the wrapper, the records cannot be parsed, and are stored without lists.
+        with closing(TidemarkStorage(deployment.socket_path)) as storage:
+            storage.copyTransactionsFrom(source.storage.base)
+    with closing(TidemarkStorage(deployment.socket_path)) as base:
+        storage, undo = HexStorage(base) if is_wrapped else base, TransactionMetaData()
+        storage.tpc_begin(undo)
+        storage.undo(storage.undoLog(1, 2)[0]["id"], undo)
+        with pytest.raises(UndoError, match="has linked" if is_wrapped else "unknown"):
+            storage.tpc_vote(undo)
+        storage.tpc_abort(undo)
+    assert has_object(deployment, article._p_oid)
+
+
+def test_pack_keeps_its_days_if_the_callers_clock_is_ahead(deployment, monkeypatch):
+    oid = create_unlinked_object(deployment)
+    get_seconds = time.time
+    with open_database(deployment) as database:
+        undo_entries = database.undoLog()
+        # The error is below the tolerance of the comparison with the cluster's running time.
+        monkeypatch.setattr(time, "time", lambda: get_seconds() + 540)
+        database.pack(days=480 / 86400)
+        assert database.undoLog() == undo_entries
+        assert has_object(deployment, oid)
+        database.pack(time.time() + 60)
+        assert not has_object(deployment, oid)
+
+
+def test_pack_keeps_its_days_if_the_servers_clock_has_jumped_too(deployment, monkeypatch):
+    oid = create_unlinked_object(deployment)
+    get_seconds = time.time
+    with open_database(deployment) as database:
+        undo_entries = database.undoLog()
+        monkeypatch.setattr(time, "time", lambda: get_seconds() + 2 * 86400)
+        monkeypatch.setattr("tidemark_zodb.pack_time._measure_clock_offset", lambda _: 0)
+        database.pack(days=1)
+        assert database.undoLog() == undo_entries
+    assert has_object(deployment, oid)
+
+
+def test_iterator_yields_nothing_after_its_stop(deployment):
+    def list_serials(start, stop):
+        return [each.tid for each in storage.iterator(start, stop)]
+
+    with open_database(deployment, pack_gc=False) as database:
+        storage = database.storage
+        manager, root = open_connection(database)
+        with manager:
+            root["page"] = PersistentMapping()
+        stop = root._p_serial
+        with manager:
+            root["title"] = "first"
+        database.pack()
+        with pytest.raises(ReadConflictError, match="no longer retained"):
+            list_serials(None, stop)
+
+        # The two passes of zc.zodbdgc get every object, or raise.
+        assert list_serials(p64(u64(stop) + 1), None) == [root._p_serial]
+        assert list_serials(None, stop) == [stop]
+        with manager:
+            root["title"] = "second"
+        database.pack()
+        with pytest.raises(ReadConflictError, match="no longer retained"):
+            list_serials(None, stop)

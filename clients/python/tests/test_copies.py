@@ -365,6 +365,41 @@ def test_copy_keeps_unused_oids_and_reports_missing_blob_files(deployment, sourc
         assert all(record.data for each in export.iterator() for record in each)
 
 
+@pytest.mark.parametrize("has_weak_reference", [False, True])
+def test_record_iternext_visits_a_copy_after_a_pack(deployment, tmp_path, has_weak_reference):
+    def list_oids(storage):
+        oids, next_oid = [], z64
+        while next_oid is not None:
+            oid, _, _, next_oid = storage.record_iternext(next_oid)
+            oids.append(oid)
+        return oids
+
+    with (
+        open_database(deployment) as database,
+        closing(FileStorage(str(tmp_path / "Copy.fs"))) as copy,
+    ):
+        storage = database.storage
+        manager, root = open_connection(database)
+        with manager:
+            root["newest"] = newest = PersistentMapping()
+        with manager:
+            root["newest"] = WeakRef(newest) if has_weak_reference else None
+        database.pack()
+        copy.copyTransactionsFrom(storage)
+        export_file_storage(storage, str(tmp_path / "Export.fs"))
+        unused_oid = p64(u64(newest._p_oid) + 1)
+        assert list_oids(copy) == ([z64, unused_oid] if has_weak_reference else [z64])
+
+        # zc.zodbdgc takes the record that reserves the OID for garbage.
+        deletion = TransactionMetaData()
+        storage.tpc_begin(deletion)
+        with pytest.raises(POSKeyError):
+            storage.deleteObject(unused_oid, root._p_serial, deletion)
+        storage.tpc_abort(deletion)
+    with closing(FileStorage(str(tmp_path / "Export.fs"))) as export:
+        assert list_oids(export) == [z64, unused_oid]
+
+
 def test_copy_claims_all_reserved_oids_at_once(deployment, source, monkeypatch):
     """A new primary delays each claim of a higher reserved OID by 3.3 s."""
     storage = TidemarkStorage(deployment.socket_path)

@@ -18,6 +18,7 @@ from test_blobs import write_blob
 from ZODB.blob import Blob, is_blob_record
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSError, POSKeyError
+from ZODB.serialize import ObjectWriter
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage
@@ -25,6 +26,7 @@ from tidemark_zodb.transfer import export_file_storage, import_file_storage
 from tidemark_zodb.transport import Transport
 
 TIMEOUT_SECONDS = 120
+EMPTY_MAPPING = ObjectWriter().serialize(PersistentMapping())
 
 
 class Site:
@@ -74,10 +76,7 @@ class Site:
         self.expired_serial = max(self.descriptions)
 
     def check_description(self, serial, description, extension):
-        if "tidemark_expired" in extension:
-            assert serial <= self.expired_serial
-        else:
-            assert description == self.descriptions[serial]
+        assert (description, "tidemark_expired" in extension) == (self.descriptions[serial], False)
 
     def is_expired(self, oid, serial):
         return any(serial < later <= self.expired_serial for later in self.revisions[oid])
@@ -90,8 +89,10 @@ def read_transactions(site, storage, start=None, stop=None):
         if transaction.tid < min(site.descriptions):
             continue  # It created the root.
         for record in transaction:
-            # Below the horizon, a deleted part of a blob looks like any deleted object.
-            if record.data is None and record.oid not in site.revisions and site.is_trimmed:
+            # Below the horizon, a deleted part of a blob looks like any deleted object. An export
+            # reserves the highest such OID with an empty mapping.
+            is_unknown = record.oid not in site.revisions and site.is_trimmed
+            if is_unknown and record.data in (None, EMPTY_MAPPING):
                 continue
             site.check_description(transaction.tid, transaction.description, transaction.extension)
             expected_record, expected_content = site.revisions[record.oid][record.tid]
@@ -122,7 +123,7 @@ def check_iterator_with_start(site, storage, oid, serial):
 
 def check_iterator_with_stop(site, storage, oid, serial):
     state = read_transactions(site, storage, stop=serial)
-    assert all(state.get(oid, z64) >= each for oid, each in site.get_state(serial).items())
+    assert state == site.get_state(serial)
 
 
 def check_export(site, storage, oid, serial):
@@ -194,7 +195,9 @@ def run_checks(site, monkeypatch, inject_fault=None):
         try:
             check(site, storage, oid, serial)
         except POSError as error:
-            is_expired = check is check_load_before and site.is_expired(oid, serial)
+            is_expired = (check is check_load_before and site.is_expired(oid, serial)) or (
+                check is check_iterator_with_stop and serial < site.expired_serial
+            )
             if isinstance(error, POSKeyError) or not (
                 is_expired or inject_fault in BREAKING_FAULTS
             ):

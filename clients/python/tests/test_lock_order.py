@@ -1,14 +1,15 @@
 """A transaction over two databases loses its first vote while it holds the second."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
 import transaction
 from BTrees.Length import Length
-from expected_failures import expected_failure
 from helpers import Resource, open_connection, open_database
+from ZODB.POSException import ConflictError
 
 from tidemark_zodb import FinishFailedError
 from tidemark_zodb.agent import AgentConnection
@@ -43,7 +44,9 @@ def increment_counts(databases, resource, owner=None):
         current.join(resource)
 
 
-def commit_with_competitor(deployments_by_database, owners=(None, None)):
+def commit_with_competitor(
+    deployments_by_database, owners=(None, None), has_earlier_resource=False
+):
     """Lose the first vote to a competitor, which then waits in the second database."""
 
     def start_competitor():
@@ -54,9 +57,12 @@ def commit_with_competitor(deployments_by_database, owners=(None, None)):
         assert has_first_vote.wait(120)
 
     databases, competitors, has_first_vote = list(deployments_by_database), [], threading.Event()
+    resource = Resource("~", on_vote=start_competitor)
+    if has_earlier_resource:
+        resource = Resource("0", on_finish=start_competitor)
     with ThreadPoolExecutor() as executor:
         try:
-            increment_counts(databases, Resource("~", on_vote=start_competitor), owners[0])
+            increment_counts(databases, resource, owners[0])
         finally:
             competitors[0].result()
 
@@ -95,16 +101,25 @@ def test_conflict_of_an_aborted_later_vote_saves_neither_database(deployments_by
     assert get_counts(deployments_by_database) == [1, 1]
 
 
-@expected_failure(bug=41, message="was not saved after its vote (ConflictError", race=True)
-def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database):
-    """The test passes if the competitor's vote takes over 10 s to reach the second database."""
+def test_deadlock_after_a_finished_resource_saves_both_databases(deployments_by_database):
+    """The competitor is still voting, so its conflict is an ordinary one."""
+    with pytest.raises(ConflictError):
+        commit_with_competitor(deployments_by_database, ("first", "competitor"), True)
+    assert get_counts(deployments_by_database) == [1, 1]
+    assert open_connection(list(deployments_by_database)[1])[1]["owner"] == "first"
+
+
+@pytest.mark.parametrize("hold_seconds", [3, 15])
+def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database, hold_seconds):
+    """The agent waits 10 s for the locks of one vote."""
 
     def write_second_database():
         increment_counts([second], Resource(), "competitor")
 
     def abort_after_competitor():
         has_first_vote.set()
-        wait([executor.submit(write_second_database)], timeout=10)
+        executor.submit(write_second_database)
+        time.sleep(hold_seconds)
         raise InterruptedError
 
     def hold_first_vote():

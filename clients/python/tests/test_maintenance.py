@@ -22,7 +22,6 @@ from ZODB.serialize import ObjectWriter, referencesf
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage
-from tidemark_zodb.commit_log import iterate_commits
 from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
@@ -57,20 +56,6 @@ class TestSharedDatabase:
         with pytest.raises(POSKeyError):
             load_current(database.storage, article._p_oid)
         assert [entry["size"] > 0 for entry in database.history(article._p_oid, 9)] == [False, True]
-
-    def test_undo_reads_the_objects_of_a_commit_without_recorded_links(self, database, monkeypatch):
-        def iterate_without_links(*arguments):
-            for commit in iterate_commits(*arguments):
-                yield commit._replace(linked_oids=[b"\xff" * 8])
-
-        monkeypatch.setattr("tidemark_zodb.undo.iterate_commits", iterate_without_links)
-        manager, root = open_connection(database)
-        with manager:
-            root["news"]["article"] = PersistentMapping()
-        with manager:
-            root["home"]["featured"] = root["news"]["article"]
-        with pytest.raises(UndoError, match="has linked the object"):
-            undo_commit(database, 1)
 
     def test_undo_keeps_an_object_with_a_second_key_in_its_tree(self, database):
         manager, root = open_connection(database)

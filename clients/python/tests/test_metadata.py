@@ -1,16 +1,29 @@
 """A transaction's user, description and extension."""
 
+import os
 from contextlib import closing
 
 import pytest
 import ZODB
-from expected_failures import expected_failure
+from BTrees.Length import Length
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
+from test_blobs import write_blob
+from ZODB.blob import Blob
+from ZODB.FileStorage import FileStorage
 from ZODB.POSException import StorageError
+from ZODB.serialize import referencesf
 from ZODB.utils import z64
 
-from tidemark_zodb.transfer import export_file_storage
+from tidemark_zodb import TidemarkStorage
+from tidemark_zodb.transfer import export_file_storage, import_file_storage
+
+PAGE_FIELDS = {
+    "anonymous": ("", "", {}),
+    "label": ("", "edit", {}),
+    "all": ("editor", "approved", {"request_id": 7}),
+    "large": ("u" * 65535, "d" * 65535, {"request": "e" * 65000}),
+}
 
 
 def commit_change(database, user="", description="", **extension):
@@ -67,13 +80,114 @@ class TestMetadata:
         assert "request" not in entry
 
 
-@expected_failure(bug=703, message="The current revision's user is lost")
-def test_current_revision_keeps_them_after_a_restore(deployment):
+def commit_pages(database):
+    """Leave one current revision of each kind of transaction and record."""
+    manager, root = open_connection(database)
+    with manager:
+        root.update(
+            {name: PersistentMapping() for name in PAGE_FIELDS}, count=Length(), blob=Blob()
+        )
+    for name, (user, description, extension) in PAGE_FIELDS.items():
+        with manager as transaction:
+            transaction.user, transaction.description = user, description
+            transaction.extension.update(extension)
+            root[name]["self"] = root[name]
+    with manager as transaction:
+        transaction.user = "uploader"
+        write_blob(root["blob"], b"image")
+    with manager as transaction:
+        transaction.user = "merger"
+        root["count"].change(1)
+        with database.transaction() as competitor:
+            competitor.root()["count"].change(1)
+    return [z64, *(each._p_oid for each in root.values())]
+
+
+def get_fields(entry):
+    return {key: value for key, value in entry.items() if key not in ("tid", "time")}
+
+
+def list_transactions(storage):
+    """Return the fields of the transaction of each object's last record."""
+    return {
+        record.oid: (each.tid, each.user, each.description, each.extension)
+        for each in storage.iterator()
+        for record in each
+    }
+
+
+def restore_backup(deployment):
+    deployment.create_backup()
+    deployment.restore_backup()
+    deployment.restart_agent()
+
+
+@pytest.mark.parametrize("event", ["restore", "pack", "import", "copy", "split copy", "export"])
+def test_current_revisions_keep_them(create_deployment, tmp_path, monkeypatch, event):
+    """A restored cluster has no change log, as after its expiry."""
+    deployment = create_deployment()
+    paths = str(tmp_path / "Data.fs"), str(tmp_path / "blobs")
+    has_file_source = event in ("import", "copy", "split copy")
+    with (
+        closing(ZODB.DB(FileStorage(paths[0], blob_dir=paths[1])))
+        if has_file_source
+        else open_database(deployment)
+    ) as database:
+        oids = commit_pages(database)
+        expected = {oid: database.history(oid) for oid in oids}
+        expected_transactions = list_transactions(database.storage)
+        if event == "pack":
+            database.pack()
+    if event == "export":
+        deployment.run("export", "--servers", deployment.servers, "--output", tmp_path / "export")
+        deployment = create_deployment()
+        for _ in range(2):  # A repetition finds the import complete.
+            deployment.run(
+                "import", "--servers", deployment.servers, "--input", tmp_path / "export"
+            )
+    elif has_file_source:
+        if event == "split copy":
+            monkeypatch.setattr("tidemark_zodb.restoring._MAX_UNSPLIT_OBJECTS", 0)
+        with closing(TidemarkStorage(deployment.socket_path)) as storage:
+            if event == "import":
+                import_file_storage(paths[0], storage, bytes, paths[1])
+            else:
+                with closing(FileStorage(paths[0], blob_dir=paths[1])) as source:
+                    storage.copyTransactionsFrom(source)
+
+    for is_restored in False, True:
+        if is_restored:
+            restore_backup(deployment)
+        with open_database(deployment, timeout=60) as database:
+            for oid, (entry,) in expected.items():
+                assert get_fields(database.history(oid)[0]) == get_fields(entry)
+            if event != "export":  # It gives all records new serials.
+                assert list_transactions(database.storage) == expected_transactions
+
+
+def test_corrected_reference_list_keeps_them(deployment):
     with open_database(deployment, timeout=60) as database:
         commit_change(database, "editor")
-        deployment.create_backup()
-        deployment.restore_backup()
-        deployment.restart_agent()
-        (entry,) = database.history(z64)
-    assert "tidemark_expired" in entry or entry["user_name"], "It looks like an anonymous commit"
-    assert entry["user_name"] == "editor", "The current revision's user is lost"
+        # It finds one more reference in each record, so that every list is corrected.
+        database.storage.pack(None, lambda record: [z64, *referencesf(record)])
+        restore_backup(deployment)
+        assert database.history(z64)[0]["user_name"] == "editor"
+
+
+def test_record_that_the_undo_command_restores_has_no_earlier_user(deployment):
+    with open_database(deployment, timeout=60) as database:
+        commit_change(database, "author")
+        commit_change(database, "vandal", "defacement")
+        deployment.run("undo", "--servers", deployment.servers, "--label", "defacement")
+        restore_backup(deployment)
+        assert "tidemark_expired" in database.history(z64)[0]
+
+
+@pytest.mark.parametrize("pack_gc", [True, False])
+def test_pack_frees_those_of_replaced_revisions(deployment, pack_gc):
+    with open_database(deployment, pack_gc=pack_gc) as database:
+        for index in range(5):
+            with database.transaction(os.urandom(50_000).hex()) as connection:
+                connection.root()["index"] = index
+        database.pack()
+        assert 50_000 < database.getSize() < 150_000

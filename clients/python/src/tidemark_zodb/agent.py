@@ -25,6 +25,7 @@ MAX_CLAIMED_OID: Final = (2**40 - 1 - 2**38).to_bytes(8, "big")
 MAX_CONFLICT_OIDS: Final = 4096
 
 _GREETING = b"TMAG\0\0\0\4"
+_MIN_REVISION = 1
 (
     _BEGIN,
     _RELEASE,
@@ -50,7 +51,10 @@ _GREETING = b"TMAG\0\0\0\4"
     _PACK,
     _LOAD_REFERENCES,
     _PIN,
-) = (bytes([code]) for code in range(24))
+    _PACK_BLOBS,
+    _LOAD_DETAILS,
+    _TID_BEFORE,
+) = (bytes([code]) for code in range(27))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 _OBJECT_DELETED = 7
 
@@ -59,7 +63,7 @@ _TID = struct.Struct(">q")
 _VERSION = struct.Struct(">qq?")
 _OID_AND_TID = struct.Struct(">8sq")
 _WRITE = struct.Struct(">8sqB")
-_DELETION, _RECORD, _BLOB_RECORD = range(3)
+_DELETION, _RECORD, _BLOB_RECORD, _DETAILS = range(4)
 _UPLOAD_PART_BYTES = 1 << 20
 _EXPIRED_COMMIT = _COUNT.pack(0) + b"\0TME"
 
@@ -76,6 +80,7 @@ class Write(NamedTuple):
     stored_bytes: bytes | None  # None deletes the object.
     referenced_oids: list[bytes] | None = None  # None if they are unknown.
     blob_path: str | None = None  # Its blob's OID replaces the last 8 of ``stored_bytes``.
+    is_details: bool = False  # It creates the blob of a transaction's details.
 
 
 class VoteOptions(NamedTuple):
@@ -86,15 +91,10 @@ class VoteOptions(NamedTuple):
     undone_tids: Collection[int] = ()
 
 
-# Among the linked OIDs of a commit of release 0.1, which recorded none.
-UNKNOWN_OID = b"\xff" * 8
-
-
 class Commit(NamedTuple):
     tid: int
     details: CommitDetails
     oids: list[bytes]
-    linked_oids: list[bytes]  # The targets of the references that it added.
 
 
 class VoteConflict(Exception):
@@ -117,9 +117,10 @@ class AgentConnection(Transport):
         self._tid_floor = get_tid_floor(socket_path)
         try:
             greeting = self._call(b"")
-            if not greeting.startswith(_GREETING):
+            revision = int.from_bytes(greeting[48:52], "big")
+            if not greeting.startswith(_GREETING) or revision < _MIN_REVISION:
                 raise AgentError(
-                    f"{socket_path} is not a Tidemark agent of protocol version 4;"
+                    f"{socket_path} is not a Tidemark agent of protocol version 4, revision 1;"
                     " run the same release of the agent and of tidemark-zodb"
                 )
         except BaseException:
@@ -171,6 +172,17 @@ class AgentConnection(Transport):
         body = self._call(_LOAD_REFERENCES + _pack_oid(oid) + snapshot)
         return _split_oids(body[1:]) if body[0] else None
 
+    def load_details(
+        self, oid: bytes, start_tid: int, last_tid: int, snapshot: bytes
+    ) -> tuple[int, bytes] | None:
+        """Return the TID and the bytes of the details that a version links, if it links any.
+
+        ``last_tid`` is a readable TID from which the search for the version goes back.
+        """
+        fields = _pack_oid(oid) + _TID.pack(start_tid) + _TID.pack(last_tid)
+        body = self._call(_LOAD_DETAILS + fields + snapshot)
+        return (_TID.unpack_from(body)[0], body[_TID.size :]) if body else None
+
     def load_blob(self, blob_oid: bytes, snapshot: bytes) -> str | None:
         """Return the blob's file, "" while its download continues, or None if it is absent."""
         body = self._call(_LOAD_BLOB + blob_oid + snapshot + self._pack_tid_floor())
@@ -185,21 +197,27 @@ class AgentConnection(Transport):
         commits = []
         while packed_tid := body.read(_TID.size):
             details = CommitDetails(_read_counted(body).decode(), _read_counted(body))
-            oids, linked_oids = (_split_oids(_read_counted(body, 8)) for _ in range(2))
-            commits.append(Commit(_TID.unpack(packed_tid)[0], details, oids, linked_oids))
+            oids = _split_oids(_read_counted(body, 8))
+            _read_counted(body, 8)  # The linked OIDs, which only prove that a reference exists.
+            commits.append(Commit(_TID.unpack(packed_tid)[0], details, oids))
         return commits
 
     def get_horizon_tid(self) -> int:
         return self._call_for_integer(_HORIZON)
+
+    def find_tid_before(self, age_seconds: float) -> int | None:
+        """Return a TID of that age by the cluster's running time, or 0; None on release 0.4."""
+        body = self._call(_TID_BEFORE + _TID.pack(int(age_seconds * 1000)))
+        return _TID.unpack(body)[0] if body else None
 
     def get_sizes(self) -> tuple[int, int]:
         """Return the number of records, and the bytes of all current objects."""
         record_count, size_bytes = struct.unpack(">qq", self._call(_SIZES + self._pack_tid_floor()))
         return record_count, size_bytes
 
-    def collect_garbage(self, tid: int) -> bool:
+    def collect_garbage(self, tid: int, blobs_only: bool) -> bool:
         """Return whether the collection has ended. If not, it continues; call this again."""
-        return bool(self._call_for_tid(_PACK + _TID.pack(tid)))
+        return bool(self._call_for_tid((_PACK_BLOBS if blobs_only else _PACK) + _TID.pack(tid)))
 
     def list_oids(self, first_oid: int, snapshot: bytes) -> list[bytes]:
         """Return the next OIDs that may exist in ``snapshot``, in order; none at the end."""
@@ -232,12 +250,12 @@ class AgentConnection(Transport):
         _check_limit("bytes of user, description and extension", len(metadata), _MAX_METADATA_BYTES)
         parts = [_VOTE, _COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
         parts.append(_COUNT.pack(len(writes)))
-        for oid, (read_tid, stored_bytes, referenced_oids, blob_path) in writes.items():
+        for oid, (read_tid, stored_bytes, referenced_oids, blob_path, is_details) in writes.items():
             if blob_path is not None:
                 upload_index = _COUNT.pack(self._upload_blob(blob_path))
                 parts += _WRITE.pack(oid, read_tid, _BLOB_RECORD), upload_index
             else:
-                kind = _DELETION if stored_bytes is None else _RECORD
+                kind = _DELETION if stored_bytes is None else _DETAILS if is_details else _RECORD
                 parts.append(_WRITE.pack(oid, read_tid, kind))
             if referenced_oids and max(referenced_oids) > MAX_OID:
                 # No such object can exist, and a reference list cannot name it.

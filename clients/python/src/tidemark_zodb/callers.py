@@ -27,6 +27,7 @@ _SEARCHED_METHODS = (
     (DemoStorage, "lastTransaction", {"self"}),
     (MVCCAdapterInstance, "poll_invalidations", {"self"}),
     (TmpStore, "loadBlob", {"self"}),
+    (Transaction, "_commitResources", {"self", "L", "rm"}),
     (Transaction, "commit", {"self"}),
 )
 
@@ -66,6 +67,12 @@ def find_calling_frame(caller_type: type, method_name: str) -> FrameType | None:
 def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
     frame = find_calling_frame(caller_type, method_name)
     return None if frame is None else frame.f_locals["self"]
+
+
+def has_finished_resource() -> bool:
+    """Return whether another resource of the transaction precedes the calling ``tpc_finish``."""
+    frame = find_calling_frame(Transaction, "_commitResources")
+    return frame is not None and frame.f_locals["rm"] is not frame.f_locals["L"][0]
 
 
 def is_followed_by_begin(connection: Connection) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from transaction import Transaction
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
-from ZODB.utils import z64
+from ZODB.utils import p64, z64
 
 from tidemark_zodb.agent import (
     MAX_CONFLICT_OIDS,
@@ -20,10 +20,10 @@ from tidemark_zodb.agent import (
     Write,
     check_commit_limits,
 )
-from tidemark_zodb.callers import find_caller
+from tidemark_zodb.callers import find_caller, has_finished_resource
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
-from tidemark_zodb.metadata import STATE_LABEL, CommitDetails
+from tidemark_zodb.metadata import STATE_LABEL, CommitDetails, encode_stored_details
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot
@@ -32,6 +32,10 @@ from tidemark_zodb.state import STATE_OID, DatabaseState, decode_state, encode_s
 
 _MAX_VOTES = 100
 _MAX_FINISHES = 10
+_MAX_VOTE_SECONDS = 60
+
+# What ``ZODB.DB`` records when it stores the empty root.
+_ROOT_CREATION = CommitDetails("initial database creation")
 
 # A vote this large takes long enough to lose again, so its first conflict starts a reservation.
 _LARGE_COMMIT_WRITES = 64
@@ -69,6 +73,8 @@ class PendingCommit:
         self.grant_checks: list[Callable[[], None]] = []
         # Whether the writes replace any current revision.
         self.overwrites = False
+        # Under the import marker the servers allocate nothing. Details then take OIDs from here on.
+        self.min_details_oid: int | None = None
         self.merged_oids: set[bytes] = set()
         # What a repeated vote has merged, after tpc_vote returned ``merged_oids``.
         self.late_merged_oids: set[bytes] = set()
@@ -78,11 +84,16 @@ class PendingCommit:
         # The same transaction's next vote, in another database.
         self._next_commit: PendingCommit | None = None
         self._details = CommitDetails()
+        # The OID that ends the reference list of each record, and the writes of the details.
+        self._details_oids: dict[bytes, bytes] = {}
+        self._details_writes: dict[bytes, Write] = {}
         self._checked_tids: dict[bytes, int] = {}
         self._builder: WriteBuilder | None = None
         self._connection: AgentConnection | None = None
         self._commit_id = b""
         self._is_finishing = False
+        # The result of a finish that an earlier database's ``tpc_finish`` has made.
+        self._early_outcome: int | POSError | None = None
 
     def add_store(self, oid: bytes, store: Store) -> None:
         """Raise ``AgentError`` if that exceeds a limit of a commit."""
@@ -105,10 +116,46 @@ class PendingCommit:
         self._checked_tids = {
             oid: builder.find_read_tid(oid, serial) for oid, serial in self.checks.items()
         }
+        self._assign_details()
         self._write_state()
         self._vote_until_granted()
         self._has_voted = True
         self._may_merge = may_merge_later
+
+    def _assign_details(self) -> None:
+        # ZODB's tests of storages expect the first object after the root to get OID 1.
+        has_none = self._details.is_internal() or self._details == _ROOT_CREATION
+        own_details = None if has_none else encode_stored_details(self._details)
+        details_by_oid = {
+            oid: details
+            for oid, store in self.stores.items()
+            # A list with any OID counts as complete, so an unknown one must stay empty.
+            if self.writes[oid].referenced_oids is not None
+            and (details := own_details if store.details is None else store.details) is not None
+        }
+        distinct = dict.fromkeys(filter(None, details_by_oid.values()))
+        first_oid = self._allocate_oids(len(distinct)) if distinct else 0
+        blob_oids = {details: p64(oid) for oid, details in enumerate(distinct, first_oid)}
+        self._details_oids = {oid: blob_oids.get(each, oid) for oid, each in details_by_oid.items()}
+        self._details_writes = {
+            oid: Write(0, details, [], is_details=True) for details, oid in blob_oids.items()
+        }
+
+    def _allocate_oids(self, count: int) -> int:
+        if self.min_details_oid is None:
+            return self._pool.call(lambda connection: connection.allocate_oids(count))
+        # The vote claims them.
+        return max(self.min_details_oid, self._pool.call(AgentConnection.get_oid_limit))
+
+    def _link_details(self) -> dict[bytes, Write]:
+        """Return the writes to send."""
+        writes = self.writes | self._details_writes
+        for oid, details_oid in self._details_oids.items():
+            read_tid, stored_bytes, referenced_oids, blob_path, _ = writes[oid]
+            if referenced_oids is not None:
+                linked_oids = [*referenced_oids, details_oid, details_oid]
+                writes[oid] = Write(read_tid, stored_bytes, linked_oids, blob_path)
+        return writes
 
     def _end_copy(self, state: DatabaseState) -> DatabaseState:
         is_mounted = state.is_mounted or self._pool.endpoint.is_mounted
@@ -132,6 +179,10 @@ class PendingCommit:
 
         A vote that was lost with an agent or a primary is repeated.
         """
+        if isinstance(self._early_outcome, POSError):
+            raise self._early_outcome
+        if self._early_outcome is not None:
+            return self._early_outcome
         if self._builder is None or not self._commit_id:
             raise StorageTransactionError("tpc_finish needs a successful tpc_vote")
         self._is_finishing = True
@@ -139,7 +190,7 @@ class PendingCommit:
             for _ in range(_MAX_FINISHES):
                 if tid := self._try_finish():
                     return tid
-                self._repeat_vote()
+                self._repeat_votes()
             raise UnavailableError(f"The vote was lost {_MAX_FINISHES} times")
         except POSError as error:
             self._is_finishing = False
@@ -187,20 +238,47 @@ class PendingCommit:
             return []
         return ([commit] if commit._connection else []) + commit._list_later_commits()
 
-    def _repeat_vote(self) -> None:
-        """Vote again without a deadlock.
-
-        The holder of this database's locks may be waiting for one of the transaction's later votes.
-        So those are aborted if this vote waits, and are repeated after it, before any finish.
-        """
+    def _repeat_votes(self) -> None:
+        """Vote again, and repeat the later votes that this releases, before any finish."""
         commits = [self, *self._list_later_commits()]
         for commit in commits:
-            if commit is self or commit._connection is None:
-                commit._vote_until_granted()
+            if commit is self or (commit._connection is None and commit._early_outcome is None):
+                commit._repeat_vote()
 
-    def _abort_later_votes(self) -> None:
-        for commit in self._list_later_commits():
-            commit._abort_vote()
+    def _repeat_vote(self) -> None:
+        """Another vote may hold its locks for longer than the agent waits for them."""
+        deadline = time.monotonic() + _MAX_VOTE_SECONDS
+        while True:
+            try:
+                self._vote_until_granted()
+                return
+            except UnavailableError:
+                if time.monotonic() >= deadline or not self._is_cluster_available():
+                    raise
+
+    def _is_cluster_available(self) -> bool:
+        with contextlib.suppress(UnavailableError):
+            self._pool.call(AgentConnection.get_last_tid, timeout=0)
+            return True
+        return False
+
+    def _release_later_votes(self) -> None:
+        """End the locks for which the holder of this database's locks may be waiting.
+
+        While no resource has committed, an abort keeps the transaction atomic. Afterwards it could
+        only lose commits that are certain to succeed, so those are finished.
+        """
+        commits = self._list_later_commits()
+        if not has_finished_resource():
+            for commit in commits:
+                commit._abort_vote()
+            return
+        for commit in commits:
+            try:
+                commit._early_outcome = commit.finish()
+            except POSError as error:
+                commit._early_outcome = error
+                commit._abort_vote()
 
     def _abort_vote(self) -> None:
         connection = self._connection
@@ -260,17 +338,19 @@ class PendingCommit:
         options = VoteOptions(self.allows_dangling_references, may_reserve, self.undone_tids)
         return self._connection.vote(
             self._details,
-            self.writes,
+            self._link_details(),
             self._checked_tids,
             snapshot,
             options,
-            self._abort_later_votes if self._list_later_commits() else None,
+            self._release_later_votes if self._list_later_commits() else None,
         )
 
     def _resolve_conflicts(
         self, builder: WriteBuilder, conflict: VoteConflict, may_merge: bool
     ) -> None:
         oids = conflict.current_tids
+        if not self._details_writes.keys().isdisjoint(oids):
+            self._assign_details()  # A commit has stored that OID without allocating it.
         for oid in oids if self.overwrites else self._find_conflicting_oids(builder, conflict):
             if oid == STATE_OID and self.update_state is not None:
                 self._write_state()

@@ -60,8 +60,7 @@ def iterate_commits(
 
 def _join_parts(parts: list[Commit]) -> Commit:
     return max(parts, key=lambda part: part.tid)._replace(
-        oids=sorted({oid for part in parts for oid in part.oids}),
-        linked_oids=sorted({oid for part in parts for oid in part.linked_oids}),
+        oids=sorted({oid for part in parts for oid in part.oids})
     )
 
 

@@ -27,6 +27,8 @@ class Store(NamedTuple):
     blob_oid: bytes | None = None
     # The TID that must be current, where the serial does not tell it.
     read_tid: int | None = None
+    # The result of ``encode_stored_details``, if it is not that of the commit's own details.
+    details: bytes | None = None
 
 
 class _MergeInput:
@@ -92,8 +94,9 @@ class WriteBuilder:
         record: bytes = tryToResolveConflict(merge_input, oid, z64, base.serial, new, current)
         return record
 
-    def list_references(self, record: bytes | None) -> list[bytes]:
-        return [] if record is None else find_references(self._transform.untransform(record)) or []
+    def find_references(self, record: bytes) -> list[bytes] | None:
+        """Return None if ``record`` cannot be parsed."""
+        return find_references(self._transform.untransform(record))
 
     def check_new_references(self, writes: Mapping[bytes, Write]) -> None:
         """Refuse a reference to an absent object, unless a written object already had it.
@@ -105,7 +108,7 @@ class WriteBuilder:
         accepted_oids = set(writes)
         for oid, write in writes.items():
             if write.read_tid and (current := self.find_current(oid)):
-                accepted_oids.update(self.list_references(current.record))
+                accepted_oids.update(self.find_references(current.record) or ())
         for oid, write in writes.items():
             for target in write.referenced_oids or ():
                 if target not in accepted_oids and self._is_dangling(target):
@@ -128,9 +131,11 @@ class WriteBuilder:
     def _encode_write(self, read_tid: int, store: Store) -> Write:
         if store.record is None:
             return Write(read_tid, None)
-        referenced_oids = find_references(self._transform.untransform(store.record))
+        referenced_oids = self.find_references(store.record)
         if store.blob_oid is not None:
             referenced_oids = [store.blob_oid]
+        elif store.blob_path is not None:
+            referenced_oids = []
         # The agent fills in the OID of an upload.
         blob_oid = z64 if store.blob_path else store.blob_oid
         stored_bytes = encode_record(store.record, store.imported_serial, blob_oid)

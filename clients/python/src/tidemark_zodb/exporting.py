@@ -11,7 +11,7 @@ from ZODB.POSException import Unsupported
 from ZODB.utils import oid_repr, readable_tid_repr, z64
 
 from tidemark_zodb.blobs import load_blob_path
-from tidemark_zodb.iteration import Transaction, iterate_state
+from tidemark_zodb.iteration import Transaction, find_unused_oid, iterate_state, list_state
 from tidemark_zodb.pool import Endpoint
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.storage import TidemarkStorage
@@ -30,7 +30,6 @@ def export_file_storage(
             raise FileExistsError(f"{new_path} already exists")
     partial_path = path + ".partial"
     partial_blob_directory = blob_directory and blob_directory.rstrip("/") + ".partial"
-    record_count = 0
     with (
         contextlib.closing(
             PinnedSnapshot(Endpoint(storage.socket_path, storage.timeout))
@@ -39,12 +38,13 @@ def export_file_storage(
             FileStorage(partial_path, create=True, blob_dir=partial_blob_directory)
         ) as target,
     ):
-        for transaction in iterate_state(snapshot, z64, " ", snapshot.tid):
+        keys, highest_oid = list_state(snapshot, z64, snapshot.tid)
+        unused_oid = find_unused_oid(snapshot, highest_oid, snapshot.tid)
+        for transaction in iterate_state(snapshot, keys, " ", unused_oid):
             _shorten_fields(transaction)
             target.tpc_begin(transaction, transaction.tid)
             for record in transaction:
                 _write_record(snapshot, target, transaction, record)
-                record_count += record.data is not None
             target.tpc_vote(transaction)
             target.tpc_finish(transaction)
     if blob_directory and partial_blob_directory:
@@ -54,7 +54,7 @@ def export_file_storage(
     for suffix in ".lock", ".tmp":
         with contextlib.suppress(FileNotFoundError):
             os.remove(partial_path + suffix)
-    return record_count
+    return len(keys)
 
 
 def _shorten_fields(transaction: Transaction) -> None:

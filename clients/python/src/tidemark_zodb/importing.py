@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from ZODB.blob import FilesystemHelper, is_blob_record
+from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import ConflictError, POSKeyError, StorageError, Unsupported
 from ZODB.utils import load_current, oid_repr, p64, u64, z64
@@ -19,10 +20,10 @@ from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, StateUpdate, commit_state, commit_stores
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.metadata import CommitDetails
+from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
-from tidemark_zodb.restoring import has_objects, reserve_blob_oids
+from tidemark_zodb.restoring import BLOB_OID_DISTANCE, has_objects, reserve_blob_oids
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial
@@ -46,6 +47,7 @@ class _Record(NamedTuple):
     data: bytes | None  # None deletes the OID, so that no new object can ever have it.
     serial: bytes
     blob_path: str | None = None
+    details: bytes | None = None
 
 
 class _Source(NamedTuple):
@@ -56,6 +58,8 @@ class _Source(NamedTuple):
     absent_oids: list[bytes]
     highest_oid: bytes
     blob_paths: dict[bytes, str]
+    # The details of its transactions take OIDs from here on. Zero if no OIDs are left for them.
+    min_details_oid: bytes
 
 
 def import_file_storage(
@@ -105,6 +109,7 @@ def import_file_storage(
             check_file_end(file)
             index += len(batch)
             commit = _create_commit(pool, batch)
+            commit.min_details_oid = u64(source.min_details_oid)
             next_marker = source.digest + p64(index) if batch[-1].oid != z64 else None
             commit.add_store(MARKER_OID, Store(marker_serial, next_marker))
             marker_serial = to_serial(commit_stores(commit, builder, CommitDetails(IMPORT_LABEL)))
@@ -122,7 +127,12 @@ def _import_blobs(source: _Source, index: int, pool: ConnectionPool, builder: Wr
         commit_state(pool, lambda state: state._replace(first_blob_oid=first_oid))
     blobs = itertools.islice(_read_records(source), index, len(source.blob_paths))
     for batch in split_batches(
-        blobs, lambda record: max(_MIN_BLOB_BYTES, os.path.getsize(source.blob_paths[record.oid]))
+        blobs,
+        lambda record: max(
+            _MIN_BLOB_BYTES,
+            len(record.details or b""),
+            os.path.getsize(source.blob_paths[record.oid]),
+        ),
     ):
         commit_stores(_create_commit(pool, batch), builder, CommitDetails(IMPORT_LABEL))
     return len(source.blob_paths) - index
@@ -133,6 +143,8 @@ def _create_marker(source: _Source, index: int, pool: ConnectionPool) -> bytes:
     serial = source.file.lastTransaction()
 
     def begin_copy(state: DatabaseState) -> DatabaseState:
+        if state.first_blob_oid == z64:
+            state = state._replace(first_blob_oid=source.min_details_oid)
         return state._replace(
             is_copying=True, copied_serial=serial, pack_serial=serial, has_verified_references=False
         )
@@ -155,6 +167,7 @@ def _inspect_source(
     absent_oids = set()
     highest_oid = z64
     blob_paths = {}
+    has_details = False
     for oid in _iterate_oids(source):
         if highest_oid < oid <= _MAX_IMPORTED_OID:
             highest_oid = oid
@@ -177,6 +190,7 @@ def _inspect_source(
             raise Unsupported(f"Object {oid_repr(oid)} has {len(data)} bytes; the limit is 64 MiB")
         digest.update(oid + serial + p64(len(data)) + data)
         record_count += 1
+        has_details = has_details or bool(_read_details(source, oid))
         targets = [target for target in references if target not in source._index]
         dangling_count += len(targets)
         absent_oids.update(targets)
@@ -192,7 +206,25 @@ def _inspect_source(
     max_absent_oid = max(highest_oid, MAX_CLAIMED_OID)
     claimable_oids = sorted(oid for oid in absent_oids if oid <= max_absent_oid)
     name = f"Data.fs {digest.hexdigest()} ".encode()
-    return _Source(source, name, record_count, claimable_oids, highest_oid, blob_paths)
+    min_details_oid = u64(max([highest_oid, *claimable_oids[-1:]])) + 1 + BLOB_OID_DISTANCE
+    if has_details and min_details_oid + record_count > u64(_MAX_IMPORTED_OID):
+        _logger.warning(
+            "The OIDs of %s leave no room for the users, descriptions and extensions of its"
+            " transactions; they are not imported",
+            source.getName(),
+        )
+        has_details = False
+    min_details_oid = min_details_oid if has_details else 0
+    return _Source(
+        source, name, record_count, claimable_oids, highest_oid, blob_paths, p64(min_details_oid)
+    )
+
+
+def _read_details(file: FileStorage, oid: bytes) -> bytes:
+    """``history`` would unpickle the extension, whose classes may be absent here."""
+    header = file._read_txn_header(file._read_data_header(file._lookup_pos(oid), oid).tloc)
+    fields = TransactionMetaData(header.user, header.descr, header.ext)
+    return encode_stored_details(encode_copied_details(fields, header.tid, " "))
 
 
 def _find_blob_path(blob_directory: str | None, oid: bytes, serial: bytes) -> str:
@@ -222,7 +254,11 @@ def _read_records(source: _Source) -> Iterator[_Record]:
     other_oids = (oid for oid in _iterate_oids(source.file) if oid not in source.blob_paths)
     for oid in itertools.chain(source.blob_paths, other_oids):
         if record := _find_record(source.file, oid):
-            yield record._replace(blob_path=source.blob_paths.get(oid))
+            details = _read_details(source.file, oid)
+            yield record._replace(
+                blob_path=source.blob_paths.get(oid),
+                details=None if details and source.min_details_oid == z64 else details,
+            )
 
 
 def _read_writes(source: _Source) -> Iterator[_Record]:
@@ -271,7 +307,9 @@ def _count_imported_records(source: _Source, pool: ConnectionPool) -> int:
 
 
 def _split_batches(records: Iterable[_Record]) -> Iterator[list[_Record]]:
-    return split_batches(records, lambda record: len(record.data or b""))
+    return split_batches(
+        records, lambda record: len(record.data or b"") + len(record.details or b"")
+    )
 
 
 def _create_commit(
@@ -281,6 +319,6 @@ def _create_commit(
     commit = PendingCommit(pool)
     commit.allows_dangling_references = True
     commit.update_state = update_state
-    for oid, data, serial, blob_path in batch:
-        commit.add_store(oid, Store(z64, data, serial, blob_path))
+    for oid, data, serial, blob_path, details in batch:
+        commit.add_store(oid, Store(z64, data, serial, blob_path, details=details))
     return commit

@@ -1,21 +1,26 @@
 """``iterator`` and ``record_iternext``: the transactions and the current records of a database."""
 
+import bisect
 import contextlib
 import itertools
 from collections.abc import Generator, Iterator
+from dataclasses import dataclass
 from typing import cast
 
+from persistent.mapping import PersistentMapping
 from ZODB.BaseStorage import DataRecord, TransactionRecord
 from ZODB.interfaces import IStorageTransactionInformation
 from ZODB.POSException import ReadConflictError, StorageError
-from ZODB.utils import maxtid, p64, readable_tid_repr, u64, z64
+from ZODB.serialize import ObjectWriter
+from ZODB.utils import maxtid, oid_repr, p64, readable_tid_repr, u64, z64
 from zope.interface import implementer
 
 from tidemark_zodb.agent import Commit
 from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.metadata import decode_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
+from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
+from tidemark_zodb.revisions import Deletion, Revision, RevisionReader, to_revision
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
 from tidemark_zodb.state import MARKER_OID, DatabaseState
@@ -24,6 +29,14 @@ from tidemark_zodb.state import MARKER_OID, DatabaseState
 _HORIZON_MARGIN_MICROSECONDS = 5_000_000
 
 _SCAN_PAGE_OIDS = 4096
+
+
+@dataclass
+class IteratedRange:
+    """The serials of which a storage's last complete iterator with a start has yielded all."""
+
+    first_serial: bytes = maxtid
+    last_serial: bytes = z64
 
 
 class Transaction(TransactionRecord):
@@ -62,11 +75,17 @@ class _DeferredTransaction:
 
 
 def open_iterator(
-    endpoint: Endpoint, start: bytes | None, stop: bytes | None
+    endpoint: Endpoint,
+    start: bytes | None,
+    stop: bytes | None,
+    iterated: IteratedRange,
+    transform: RecordTransform,
 ) -> Generator[Transaction, None, None]:
     """Yield the transactions from ``start`` to ``stop``, inclusive, that are saved at this call."""
     snapshot = PinnedSnapshot(endpoint)
-    transactions = _iterate_transactions(snapshot, start or z64, stop or maxtid)
+    transactions = _iterate_transactions(
+        snapshot, start or z64, stop or maxtid, iterated, transform
+    )
     revisions = snapshot.revisions
     if not (start or stop) and any(
         revisions.find_at(oid, snapshot.tid) for oid in (MARKER_OID, z64)
@@ -90,7 +109,11 @@ def _defer_first_transaction(
 
 
 def _iterate_transactions(
-    snapshot: PinnedSnapshot, start: bytes, stop: bytes
+    snapshot: PinnedSnapshot,
+    start: bytes,
+    stop: bytes,
+    iterated: IteratedRange,
+    transform: RecordTransform,
 ) -> Generator[Transaction, None, None]:
     with contextlib.closing(snapshot):
         last_tid = snapshot.tid
@@ -101,20 +124,39 @@ def _iterate_transactions(
         after_tid = min(last_tid, max(base_tid, to_tid(start) - 1))
         snapshot.move_to(after_tid)
         if base_tid > 0 and start <= to_serial(base_tid):
-            # A reader without a start expects every object that existed at ``stop``. The revisions
-            # of that time are gone, so it gets the oldest retained ones.
-            state_stop = maxtid if start == z64 else stop
-            yield from itertools.takewhile(
-                lambda transaction: transaction.tid <= state_stop,
-                iterate_state(snapshot, start, "p", last_tid),
-            )
+            keys, highest_oid = list_state(snapshot, start, last_tid)
+            later_index = bisect.bisect_right(keys, stop, key=lambda key: key[:8])
+            if start == z64:
+                _check_were_iterated(keys[later_index:], stop, iterated)
+            unused_oid = None
+            if later_index == len(keys):
+                unused_oid = find_unused_oid(snapshot, highest_oid, last_tid)
+            if unused_oid and not _may_refer_to(snapshot, keys, highest_oid, unused_oid, transform):
+                unused_oid = None
+            del keys[later_index:]
+            yield from iterate_state(snapshot, keys, "p", unused_oid)
         state = snapshot.revisions.load_state(last_tid)
         for commit in iterate_commits(snapshot.pool, snapshot.token, after_tid, last_tid):
             fields = decode_details(commit.details, commit.tid)
             if fields.tid > stop:
-                return
+                break
             if fields.tid >= start:
                 yield Transaction(fields, list(_read_records(snapshot, commit, fields.tid, state)))
+        if start != z64:
+            iterated.first_serial, iterated.last_serial = start, min(stop, to_serial(last_tid))
+
+
+def _check_were_iterated(later_keys: list[bytes], stop: bytes, iterated: IteratedRange) -> None:
+    """A reader without a start expects every object that existed at ``stop``.
+
+    zc.zodbdgc first reads the transactions after ``stop``, and needs none of their objects again.
+    """
+    for key in later_keys:
+        if not iterated.first_serial <= key[:8] <= iterated.last_serial:
+            raise ReadConflictError(
+                f"The state at stop={readable_tid_repr(stop)} is no longer retained: the oldest"
+                f" revision of object {oid_repr(key[8:])} is {readable_tid_repr(key[:8])}"
+            )
 
 
 def _read_records(
@@ -150,15 +192,12 @@ def _check_start(revisions: RevisionReader, start: bytes) -> None:
     )
 
 
-def iterate_state(
-    snapshot: PinnedSnapshot, start: bytes, status: str, last_tid: int
-) -> Iterator[Transaction]:
-    """Yield the records with serials from ``start`` on, grouped by their serials, in order.
+def list_state(snapshot: PinnedSnapshot, start: bytes, last_tid: int) -> tuple[list[bytes], bytes]:
+    """Return serial + OID of the records from ``start`` on, sorted, and the highest OID of all.
 
     A reader that has a ``start`` may hold older revisions, so it also gets the deletions since.
     What was collected up to ``last_tid`` is omitted. A later pack may collect what the snapshot
-    still reaches. A FileStorage issues the OIDs above its highest record, so the last transaction
-    has the deletion of the highest OID.
+    still reaches.
     """
     revisions = snapshot.revisions
     state = revisions.load_state(snapshot.tid)
@@ -180,33 +219,70 @@ def iterate_state(
         if serial >= start:
             keys.append(serial + oid)
     keys.sort()
+    return keys, highest_oid
+
+
+def iterate_state(
+    snapshot: PinnedSnapshot, keys: list[bytes], status: str, unused_oid: bytes | None
+) -> Iterator[Transaction]:
+    """Yield the records of ``keys``, grouped by their serials.
+
+    A FileStorage issues the OIDs above its highest record, so the last transaction stores an
+    unreachable object under ``unused_oid``. A deletion would make ``record_iternext`` raise there.
+    """
     versions = snapshot.load_versions(key[8:] for key in keys)
     for serial, group in itertools.groupby(keys, key=lambda key: key[:8]):
-        records, start_tid = [], 0
+        records = []
+        entry: Revision | Deletion | None = None
         for _, (oid, version) in zip(group, versions, strict=False):
-            revision, start_tid = to_revision(version), version[1]
+            revision = to_revision(version)
             records.append(DataRecord(oid, serial, revision.record if revision else None, None))
-        if serial == keys[-1][:8] and (
-            deleted_oid := _find_highest_deletion(snapshot, highest_oid, last_tid, state)
-        ):
-            records.append(DataRecord(deleted_oid, serial, None, None))
-        fields = revisions.find_transaction(serial, start_tid)
+            if revision or not isinstance(entry, Revision):
+                entry_oid, entry = oid, revision or Deletion(serial, version[1])
+        if unused_oid and serial == keys[-1][:8]:
+            placeholder = ObjectWriter().serialize(PersistentMapping())
+            records.append(DataRecord(unused_oid, serial, placeholder, None))
+        assert entry is not None
+        fields = snapshot.revisions.find_transaction(entry_oid, entry)
         fields.status = status
         yield Transaction(fields, records)
 
 
-def _find_highest_deletion(
-    snapshot: PinnedSnapshot, after_oid: bytes, last_tid: int, state: DatabaseState
-) -> bytes | None:
-    """Return the highest OID of a record, if it is deleted and no later commit has created it."""
+def find_unused_oid(snapshot: PinnedSnapshot, highest_oid: bytes, last_tid: int) -> bytes | None:
+    """Return the OID after the highest one of a record, if that is deleted and above the argument.
+
+    Return None if a commit up to ``last_tid`` has created a higher one.
+    """
     revisions = snapshot.revisions
-    for oid in reversed(list(snapshot.scan_oids(u64(after_oid) + 1))):
+    state = revisions.load_state(snapshot.tid)
+    for oid in reversed(list(snapshot.scan_oids(u64(highest_oid) + 1))):
         stored_bytes, start_tid, _ = revisions.load_version(oid, last_tid)
         if stored_bytes is not None:
             return None
         if start_tid and not revisions.is_deleted_blob_part(oid, start_tid, state):
-            return oid if revisions.load_version(oid, snapshot.tid)[1] else None
+            return p64(u64(oid) + 1) if revisions.load_version(oid, snapshot.tid)[1] else None
     return None
+
+
+def _may_refer_to(
+    snapshot: PinnedSnapshot,
+    keys: list[bytes],
+    after_oid: bytes,
+    end_oid: bytes,
+    transform: RecordTransform,
+) -> bool:
+    """Return whether another database or a record of ``keys`` may name an OID between the two."""
+    if snapshot.revisions.load_state().is_mounted:
+        return True
+    for _, version in snapshot.load_versions(key[8:] for key in keys):
+        if revision := to_revision(version):
+            pickles = transform.untransform(revision.record)
+            targets = find_references(pickles)
+            if targets is None or any(
+                after_oid < target < end_oid for target in targets + find_weak_references(pickles)
+            ):
+                return True
+    return False
 
 
 class CurrentRecords:

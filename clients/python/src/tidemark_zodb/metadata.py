@@ -5,6 +5,10 @@ says everything. A copied transaction also keeps its serial and status, before t
 
     00 'T' 'M' 'R'  serial:8  status:1
     00 'T' 'M' 'Z'  user_length:4  description_length:4  user  description  extension_pickle
+
+The change log expires, and no backup has it. So a commit also stores these bytes as a blob, whose
+OID ends the reference list of each of its records, twice. If the three fields are empty, the
+record's own OID takes that place. The targets of a record's pickles are listed once each.
 """
 
 import struct
@@ -46,6 +50,10 @@ class CommitDetails(NamedTuple):
     def is_collection(self) -> bool:
         return self.label == _COLLECTION_LABEL and not self.metadata.startswith(b"\0TM")
 
+    def is_import(self) -> bool:
+        """Return whether ``tidemark import`` has made it."""
+        return self.label == "tidemark import" and not self.metadata
+
     def is_internal(self) -> bool:
         """Return whether it is no transaction of the application."""
         return self.label in _INTERNAL_LABELS and not self.metadata.startswith(b"\0TM")
@@ -69,6 +77,25 @@ def encode_copied_details(
     return CommitDetails(label, _COPY_HEADER.pack(_COPY_MAGIC, serial, status.encode()) + metadata)
 
 
+def encode_stored_details(details: CommitDetails) -> bytes:
+    """Return the bytes of the blob for ``details``, or none if the three fields are empty."""
+    label, metadata = details.label.encode(), details.metadata
+    metadata = metadata or _HEADER.pack(_MAGIC, 0, len(label)) + label
+    header_bytes = _HEADER.size + (_COPY_HEADER.size if is_copied(metadata) else 0)
+    return metadata if len(metadata) > header_bytes else b""
+
+
+def is_copied(metadata: bytes) -> bool:
+    return metadata.startswith(_COPY_MAGIC)
+
+
+def split_details_link(referenced_oids: list[bytes]) -> tuple[list[bytes], list[bytes]]:
+    """Return the targets of a stored reference list, and its link to details, if any."""
+    if len(referenced_oids) >= 2 and referenced_oids[-1] == referenced_oids[-2]:
+        return referenced_oids[:-2], referenced_oids[-2:]
+    return referenced_oids, []
+
+
 def _encode_fields(transaction: TransactionMetaData) -> CommitDetails:
     # The constructor encodes text, but a program may assign it afterwards.
     user, description = (
@@ -77,7 +104,10 @@ def _encode_fields(transaction: TransactionMetaData) -> CommitDetails:
     )
     label = description.decode(errors="replace")[:_MAX_LABEL_CHARACTERS]
     header = _HEADER.pack(_MAGIC, len(user), len(description))
-    return CommitDetails(label, header + user + description + transaction.extension_bytes)
+    extension = getattr(transaction, "extension_bytes", None)
+    if extension is None:  # The transactions of a MappingStorage lack it.
+        extension = TransactionMetaData(extension=transaction.extension).extension_bytes
+    return CommitDetails(label, header + user + description + extension)
 
 
 def create_expired_transaction(serial: bytes) -> TransactionRecord:
@@ -89,7 +119,7 @@ def decode_details(details: CommitDetails, tid: int) -> TransactionRecord:
     """Return the fields of commit ``tid``. The metadata of a client other than ZODB is ignored."""
     label, metadata = details
     serial, status = to_serial(tid), b" "
-    if metadata.startswith(_COPY_MAGIC):
+    if is_copied(metadata):
         _, copied_serial, status = _COPY_HEADER.unpack_from(metadata)
         serial = min(copied_serial, serial)  # As for its records, if the source's clock was ahead.
         metadata = metadata[_COPY_HEADER.size :]

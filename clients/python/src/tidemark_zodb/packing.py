@@ -13,7 +13,8 @@ from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.metadata import REFERENCES_LABEL, CommitDetails
+from tidemark_zodb.metadata import REFERENCES_LABEL, CommitDetails, split_details_link
+from tidemark_zodb.pack_time import find_pack_tid
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import encode_record, parse_references
 from tidemark_zodb.revisions import to_revision
@@ -36,7 +37,8 @@ def pack_database(
 ) -> None:
     """Without ``pack_seconds`` it packs to the last commit.
 
-    ``gc`` None collects unless the database may have been mounted, or a copy may continue.
+    ``gc`` None collects unless the database may have been mounted, or a copy may continue. Without
+    a collection it deletes only the blobs that no record refers to.
     """
     with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
         state = snapshot.revisions.load_state()
@@ -59,6 +61,10 @@ def pack_database(
         )
         gc = False
     with contextlib.closing(ConnectionPool(endpoint)) as pool:
+        if pack_seconds is not None:
+            pack_tid = min(pack_tid, find_pack_tid(pool, pack_seconds))
+            if pack_tid <= 0:
+                return
         if gc is not False and not state.has_verified_references:
             _verify_references(pool, find_references, state.copied_serial)
         # From here on, no undo or iterator begins below the pack's time.
@@ -69,7 +75,7 @@ def pack_database(
         if gc is None and (state.is_mounted or state.is_copying):
             raise StorageError("A mount or a restore has changed the database's state; pack again")
         try:
-            while gc is not False and not pool.call(methodcaller("collect_garbage", pack_tid)):
+            while not pool.call(methodcaller("collect_garbage", pack_tid, gc is False)):
                 pass  # The agent has waited, and is still packing.
         except AgentError:
             # The refusal may be for a record without a list, which the next pack then corrects.
@@ -113,9 +119,10 @@ def _iterate_corrections(
         references = {target for target in found if target <= MAX_OID}
         references.update(filter(None, [revision.blob_oid]))
         stored_references = snapshot.pool.call(methodcaller("load_references", oid, snapshot.token))
-        if stored_references is None or references != set(stored_references):
+        stored_targets, details_link = split_details_link(stored_references or [])
+        if stored_references is None or references != set(stored_targets):
             stored_bytes = encode_record(revision.record, revision.serial, revision.blob_oid)
-            yield oid, Write(revision.start_tid, stored_bytes, sorted(references))
+            yield oid, Write(revision.start_tid, stored_bytes, sorted(references) + details_link)
 
 
 def _commit_corrections(pool: ConnectionPool, corrections: Iterator[tuple[bytes, Write]]) -> None:

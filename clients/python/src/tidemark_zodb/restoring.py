@@ -16,7 +16,7 @@ from tidemark_zodb.agent import MAX_CLAIMED_OID, Write
 from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import Store, WriteBuilder
-from tidemark_zodb.metadata import CommitDetails, encode_copied_details
+from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
 from tidemark_zodb.revisions import RevisionReader
@@ -33,7 +33,7 @@ from tidemark_zodb.state import (
 )
 
 # Blobs take OIDs too. The source may create this many objects before it reaches them.
-_BLOB_OID_DISTANCE = 2**28
+BLOB_OID_DISTANCE = 2**28
 
 _MAX_UNSPLIT_BYTES = 128 << 20
 _MAX_UNSPLIT_OBJECTS = 500_000
@@ -56,7 +56,7 @@ def has_objects(endpoint: Endpoint) -> bool:
 
 def reserve_blob_oids(pool: ConnectionPool) -> bytes:
     """Skip the OIDs that a source may still issue, and return the next one."""
-    next_oid = pool.call(lambda connection: connection.get_oid_limit()) + _BLOB_OID_DISTANCE
+    next_oid = pool.call(lambda connection: connection.get_oid_limit()) + BLOB_OID_DISTANCE
     pool.call(lambda connection: connection.claim_oids(next_oid - 1))
     first_blob_oid: bytes = p64(next_oid)
     return first_blob_oid
@@ -101,7 +101,7 @@ class CopiedCommit(PendingCommit):
         self._copied_details = encode_copied_details(transaction, serial, status)
         self.allows_dangling_references = self.overwrites = True
         self._state, unfinished_serial = load_copy_state(RevisionReader(pool))
-        self._is_resumed = False
+        self._is_resumed = unfinished_serial is not None
         if unfinished_serial not in (None, serial):
             raise StorageError(
                 f"The copy of transaction {readable_tid_repr(unfinished_serial)} is unfinished;"
@@ -152,13 +152,17 @@ class CopiedCommit(PendingCommit):
             # After a restart, each higher claim among the reserved OIDs would wait for 3.3 s.
             last_oid = u64(self._state.first_blob_oid) - 1
             self._pool.call(lambda connection: connection.claim_oids(last_oid))
-        has_blob = any(store.blob_path for store in self.stores.values())
+        has_blob = encode_stored_details(self._copied_details) or any(
+            store.blob_path for store in self.stores.values()
+        )
         if has_blob and self._state.first_blob_oid == z64:
             self._pool.call(lambda connection: connection.claim_oids(u64(highest_oid)))
             first_oid = reserve_blob_oids(self._pool)
-            self._state = commit_state(
-                self._pool, lambda state: state._replace(first_blob_oid=first_oid)
-            )
+            self._state = self._state._replace(first_blob_oid=first_oid)
+            if not self._is_resumed:  # Otherwise the last part stores the state.
+                self._state = commit_state(
+                    self._pool, lambda state: state._replace(first_blob_oid=first_oid)
+                )
 
     def _find_read_tids(self) -> None:
         """Spare the vote a conflict for each 4,096 objects."""
@@ -193,12 +197,14 @@ class CopiedCommit(PendingCommit):
             part.stores = dict(stores)
             part.writes[MARKER_OID] = Write(0, marker, [])
             part.update_state = None
+            part.min_details_oid = u64(self._state.first_blob_oid)
             return part
 
         # No blob can be uploaded while the marker exists, so the part that creates it has them all.
         if not self._is_resumed:
             part = create_part(item for item in self.stores.items() if item[1].blob_path)
             part.update_state = self._check_and_keep_state
+            part.min_details_oid = None  # Its uploads allocate OIDs too.
             commit_stores(part, builder, details)
         # The servers refuse a second deletion, and under the marker no load reveals the first.
         deleted_oids = (oid for oid, store in self.stores.items() if store.record is None)

@@ -9,7 +9,12 @@ from ZODB.POSException import POSKeyError, ReadConflictError
 from ZODB.utils import p64, u64, z64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Version
-from tidemark_zodb.metadata import CommitDetails, create_expired_transaction, decode_details
+from tidemark_zodb.metadata import (
+    CommitDetails,
+    create_expired_transaction,
+    decode_details,
+    is_copied,
+)
 from tidemark_zodb.pool import ConnectionPool
 from tidemark_zodb.records import decode_record, find_blob_oid
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
@@ -30,6 +35,8 @@ class Revision(NamedTuple):
     serial: bytes
     start_tid: int
     blob_oid: bytes | None = None
+    # No earlier than the TID at which it was read, which may be far above ``start_tid``.
+    last_tid: int = MAX_TID
 
 
 class Deletion(NamedTuple):
@@ -38,10 +45,12 @@ class Deletion(NamedTuple):
 
 
 def to_revision(version: Version) -> Revision | None:
-    stored_bytes, start_tid, _ = version
+    stored_bytes, start_tid, end_tid = version
     if stored_bytes is None:
         return None
-    return Revision(*decode_record(stored_bytes, start_tid), start_tid, find_blob_oid(stored_bytes))
+    record, serial = decode_record(stored_bytes, start_tid)
+    last_tid = end_tid if end_tid == MAX_TID else end_tid - 1
+    return Revision(record, serial, start_tid, find_blob_oid(stored_bytes), last_tid)
 
 
 class RevisionReader:
@@ -192,13 +201,44 @@ class RevisionReader:
             return self.load_version(oid, deletion_tid - 1) == (None, 0, MAX_TID)
         return False
 
-    def find_transaction(self, serial: bytes, start_tid: int) -> TransactionRecord:
-        """Return the transaction of a revision, or one that is marked as expired."""
-        for tid in dict.fromkeys((start_tid, to_tid(serial))):
+    def find_transaction(
+        self, oid: bytes, entry: Revision | Deletion, before_import: bool = False
+    ) -> TransactionRecord:
+        """Return the transaction of a revision, or one that is marked as expired.
+
+        ``tidemark import`` gives the records of many transactions one serial. With
+        ``before_import``, the result has the fields that this record had in the export.
+        """
+        tids = dict.fromkeys((entry.start_tid, to_tid(entry.serial)))
+        logged = None
+        for tid in tids:
             details = self.find_commit(tid)
-            if details is not None and (transaction := decode_details(details, tid)).tid == serial:
-                return transaction
-        return create_expired_transaction(serial)
+            if details is not None and (fields := decode_details(details, tid)).tid == entry.serial:
+                if not (before_import and details.is_import()):
+                    return fields
+                logged = fields
+        if isinstance(entry, Revision) and (stored := self._load_details(oid, entry)):
+            details_tid, metadata = stored
+            commit_tids = tids if is_copied(metadata) else [details_tid]
+            candidates = [decode_details(CommitDetails("", metadata), tid) for tid in commit_tids]
+            # ``tidemark undo`` restores a record under a new serial, with its earlier details.
+            if (
+                not metadata
+                or any(fields.tid == entry.serial for fields in candidates)
+                or (before_import and min(tids) <= self.load_version(MARKER_OID, MAX_TID)[1])
+            ):
+                candidates[0].tid = entry.serial
+                return candidates[0]
+        return logged or create_expired_transaction(entry.serial)
+
+    def _load_details(self, oid: bytes, revision: Revision) -> tuple[int, bytes] | None:
+        tids = (
+            revision.start_tid,
+            max(revision.start_tid, self.find_tid_before_split(revision.last_tid)),
+        )
+        return self._pool.call(
+            lambda connection: connection.load_details(oid, *tids, self._snapshot)
+        )
 
     def find_commit(self, tid: int) -> CommitDetails | None:
         return self._pool.call(lambda connection: connection.find_commit(tid, self._snapshot))

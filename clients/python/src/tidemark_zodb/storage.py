@@ -34,7 +34,7 @@ from tidemark_zodb.commit import PendingCommit, resolve_commit
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.export_errors import defer_error_in_export
 from tidemark_zodb.historical import HistoricalInstance
-from tidemark_zodb.iteration import CurrentRecords, Transaction, open_iterator
+from tidemark_zodb.iteration import CurrentRecords, IteratedRange, Transaction, open_iterator
 from tidemark_zodb.metadata import encode_details
 from tidemark_zodb.mounts import has_unrecorded_mount, record_mount
 from tidemark_zodb.oids import OidAllocator
@@ -112,6 +112,7 @@ class TidemarkStorage:
         self._active_blobs = ActiveBlobs()
         self._current_records = CurrentRecords()
         self._has_opened_iterator = False
+        self._iterated_range = IteratedRange()
         # The last copied transaction that this storage has reported. A copy continues after it.
         self._copied_serial: bytes = z64
         # The server orders concurrent commits, so there is no commit lock to be left held.
@@ -276,7 +277,7 @@ class TidemarkStorage:
         revisions = self._revisions
         entries = []
         for entry in itertools.islice(revisions.iterate_history(oid), size):
-            transaction = revisions.find_transaction(entry.serial, entry.start_tid)
+            transaction = revisions.find_transaction(oid, entry, before_import=True)
             entries.append(
                 {
                     **transaction.extension,
@@ -318,7 +319,9 @@ class TidemarkStorage:
     ) -> Generator[Transaction, None, None]:
         """Yield the oldest retained state, grouped by serial, and then each later transaction."""
         self._has_opened_iterator = True
-        return open_iterator(self._pool.endpoint, start, stop)
+        return open_iterator(
+            self._pool.endpoint, start, stop, self._iterated_range, self._wrapping.stored
+        )
 
     def record_iternext(
         self, next: bytes | None = None
@@ -418,6 +421,11 @@ class TidemarkStorage:
         self._add_store(oid, oldserial, data, blobfilename, transaction)
 
     def deleteObject(self, oid: bytes, serial: bytes, transaction: TransactionMetaData) -> None:
+        self._check_writable()
+        self._get_commit(transaction)
+        # zc.zodbdgc skips an object after this error, but an error of the vote ends its run.
+        if serial != z64 and not RevisionReader(self._pool).load_version(oid, MAX_TID)[1]:
+            raise POSKeyError(oid)
         self._add_store(oid, serial, None, None, transaction)
 
     def restore(

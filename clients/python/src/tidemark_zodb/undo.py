@@ -3,12 +3,13 @@
 import contextlib
 import itertools
 from collections.abc import Callable, Iterator
+from operator import methodcaller
 
 from ZODB.POSException import ConflictError, DanglingReferenceError, ReadConflictError, UndoError
 from ZODB.TimeStamp import TimeStamp
 from ZODB.utils import oid_repr, z64
 
-from tidemark_zodb.agent import UNKNOWN_OID, Commit
+from tidemark_zodb.agent import Commit
 from tidemark_zodb.commit import PendingCommit
 from tidemark_zodb.commit_log import find_base_tid, iterate_commits
 from tidemark_zodb.conflicts import Store, WriteBuilder
@@ -52,8 +53,6 @@ class Undo:
         self._builder = builder
         # Later commits are searched for references to deleted objects from here on.
         self._searched_tid = MAX_TID
-        # Every object that has referred to one of them since, and others.
-        self._possible_referrer_oids: set[bytes] = set()
         # All undone transactions share it, because each new one takes a connection and a barrier.
         self._snapshot: PinnedSnapshot | None = None
         self._base_tid = 0
@@ -77,7 +76,6 @@ class Undo:
             if store.record is None and store.read_serial == z64:
                 del self._commit.stores[oid]  # An earlier undo in this commit had restored it.
         self._commit.undone_tids.add(tid)
-        self._possible_referrer_oids.update(commit.oids)
         self._searched_tid = min(self._searched_tid, tid)
         return list(stores)
 
@@ -140,36 +138,30 @@ class Undo:
         deleted_oids = {oid for oid, store in stores.items() if store.record is None}
         if not deleted_oids:
             return
-        # A merge keeps a second reference from one object, which no commit has listed as a link.
+        # A merge keeps a second reference from one object.
         for oid, write in self._commit.writes.items():
             _check_references(oid, write.referenced_oids or [], deleted_oids)
         with contextlib.closing(PinnedSnapshot(self._endpoint)) as snapshot:
-            oids = self._find_changed_referrers(snapshot, deleted_oids).difference(stores)
+            # The stored reference lists may be wrong or absent, so it parses every changed record.
+            commits = iterate_commits(
+                snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
+            )
+            oids = {oid for commit in commits for oid in commit.oids}.difference(stores)
             for oid, version in snapshot.load_versions(sorted(oids)):
                 if latest := to_revision(version):
-                    referenced_oids = self._builder.list_references(latest.record)
+                    referenced_oids = self._builder.find_references(latest.record)
+                    if referenced_oids is None:
+                        request = methodcaller("load_references", oid, snapshot.token)
+                        referenced_oids = snapshot.pool.call(request)
+                    if referenced_oids is None:
+                        raise UndoError(
+                            "A later transaction has written a record whose references are unknown,"
+                            " and the undo would delete objects; undo through the storage wrapper"
+                            " that wrote it",
+                            oid,
+                        )
                     _check_references(oid, referenced_oids, deleted_oids)
             self._searched_tid = snapshot.tid
-
-    def _find_changed_referrers(
-        self, snapshot: PinnedSnapshot, deleted_oids: set[bytes]
-    ) -> set[bytes]:
-        """Return the objects that may have gained a reference since the last search.
-
-        A commit's ``linked_oids`` omit a target that it stores, and a reference that it moves from
-        one object to another, as in the split of a bucket.
-        """
-        changed_oids: set[bytes] = set()
-        for commit in iterate_commits(
-            snapshot.pool, snapshot.token, self._searched_tid, snapshot.tid
-        ):
-            if UNKNOWN_OID in commit.linked_oids or not (
-                deleted_oids.isdisjoint([*commit.linked_oids, *commit.oids])
-                and self._possible_referrer_oids.isdisjoint(commit.oids)
-            ):
-                changed_oids.update(commit.oids)
-                self._possible_referrer_oids.update(commit.oids)
-        return changed_oids
 
 
 def _check_references(oid: bytes, referenced_oids: list[bytes], deleted_oids: set[bytes]) -> None:

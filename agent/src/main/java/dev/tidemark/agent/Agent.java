@@ -53,6 +53,7 @@ public final class Agent implements AutoCloseable {
    */
   public Agent(
       TidemarkClient client,
+      ClusterTimeline timeline,
       Path socketPath,
       WorkerAccess access,
       BlobCache blobCache,
@@ -60,7 +61,7 @@ public final class Agent implements AutoCloseable {
       throws IOException {
     this.access = access;
     this.blobCache = blobCache;
-    packRuns = new PackRuns(client);
+    packRuns = new PackRuns(client, timeline);
     this.client = client;
     this.socketPath = socketPath;
     issuedOids = new IssuedOids(client);

@@ -47,17 +47,20 @@ record VoteRequest(
   // The kinds of writes on the wire.
   private static final int DELETION = 0;
   private static final int BLOB_RECORD = 2;
+  private static final int DETAILS = 3;
 
   /**
    * {@code readTid} is 0 for a new object, and {@code data} is null for a delete. With an {@code
-   * uploadIndex}, the new blob's OID replaces the end of {@code data}, and is the only reference.
+   * uploadIndex}, the new blob's OID replaces the end of {@code data}, and precedes the references.
+   * If {@code isDetails}, it creates one of the {@link DetailsBlobs}.
    */
   record ObjectWrite(
       long oid,
       long readTid,
       byte @Nullable [] data,
       long @Nullable [] referencedOids,
-      int uploadIndex) {}
+      int uploadIndex,
+      boolean isDetails) {}
 
   static VoteRequest read(WorkerChannel channel) throws IOException {
     String label =
@@ -71,7 +74,7 @@ record VoteRequest(
       long readTid = channel.in.readLong();
       int kind = channel.in.readUnsignedByte();
       if (kind == DELETION) {
-        writes.add(new ObjectWrite(oid, readTid, null, null, NO_UPLOAD));
+        writes.add(new ObjectWrite(oid, readTid, null, null, NO_UPLOAD, false));
         continue;
       }
       int uploadIndex = kind == BLOB_RECORD ? channel.readCount(Integer.MAX_VALUE) : NO_UPLOAD;
@@ -85,7 +88,13 @@ record VoteRequest(
           channel.readLongs(channel.readCount(Math.min(MAX_REFERENCES, remainingReferences)));
       remainingReferences -= referencedOids.length;
       writes.add(
-          new ObjectWrite(oid, readTid, data, isComplete ? referencedOids : null, uploadIndex));
+          new ObjectWrite(
+              oid,
+              readTid,
+              data,
+              isComplete ? referencedOids : null,
+              uploadIndex,
+              kind == DETAILS));
     }
     long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
     return new VoteRequest(
@@ -151,10 +160,15 @@ record VoteRequest(
         }
       } else if (data == null) {
         transaction.deleteIfCurrent(write.oid(), write.readTid());
+      } else if (write.isDetails()) {
+        DetailsBlobs.createBlob(transaction, write.oid(), data);
       } else if (write.uploadIndex() != NO_UPLOAD) {
         long blobOid = transaction.createBlob(blobs.getUpload(write.uploadIndex()));
         ByteBuffer.wrap(data).putLong(data.length - Long.BYTES, blobOid);
-        transaction.storeIfCurrent(write.oid(), write.readTid(), data, References.of(blobOid));
+        long[] oids =
+            LongStream.concat(LongStream.of(blobOid), LongStream.of(references.listOids()))
+                .toArray();
+        transaction.storeIfCurrent(write.oid(), write.readTid(), data, References.of(oids));
       } else if (replacesReferences) {
         transaction.replaceReferences(write.oid(), write.readTid(), data, references);
       } else {

@@ -19,6 +19,7 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.ObjectDescription;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 /** Executes one worker's requests in order, on that worker's thread. */
 final class WorkerSession implements AutoCloseable {
   private static final long GREETING = 0x544d_4147_0000_0004L; // "TMAG", version 4
+
+  /** Rises with additions that a worker of the same version may ignore. */
+  private static final int REVISION = 1;
 
   /** The first byte of a request. The wire carries the ordinal: append only. */
   private enum Opcode {
@@ -65,7 +70,10 @@ final class WorkerSession implements AutoCloseable {
     SIZES,
     PACK,
     LOAD_REFERENCES,
-    PIN
+    PIN,
+    PACK_BLOBS,
+    LOAD_DETAILS,
+    TID_BEFORE
   }
 
   /** The requests that a restore makes repeatable, with a new snapshot. */
@@ -76,6 +84,7 @@ final class WorkerSession implements AutoCloseable {
           Opcode.FIND_COMMIT,
           Opcode.VOTE,
           Opcode.LOAD_BLOB,
+          Opcode.LOAD_DETAILS,
           Opcode.LIST_COMMITS);
 
   /** A download or pack that takes longer is answered as incomplete, and goes on. */
@@ -118,9 +127,9 @@ final class WorkerSession implements AutoCloseable {
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
   void run() throws IOException, InterruptedException {
     ClusterIdentity identity = client.getClusterIdentity();
-    ByteBuffer greeting = createReply(Status.OK, 6 * Long.BYTES).putLong(GREETING);
+    ByteBuffer greeting = createReply(Status.OK, 6 * Long.BYTES + Integer.BYTES).putLong(GREETING);
     putUuid(putUuid(greeting, identity.databaseId()), identity.clusterId());
-    channel.send(greeting.putLong(snapshot.getAgentId()));
+    channel.send(greeting.putLong(snapshot.getAgentId()).putInt(REVISION));
     try {
       for (int code; (isCommitting || !isStopping) && (code = channel.readOpcode()) >= 0; ) {
         if (code >= OPCODES.length) {
@@ -252,14 +261,27 @@ final class WorkerSession implements AutoCloseable {
             .putLong(size.objectCount())
             .putLong(size.sizeBytes());
       }
-      case PACK -> {
-        boolean hasEnded = packRuns.awaitRun(channel.in.readLong(), MAX_WAIT);
+      case PACK, PACK_BLOBS -> {
+        // For PACK, the worker has checked the database's state and verified the reference lists.
+        GarbageOptions options =
+            GarbageOptions.createForPack(channel.in.readLong(), opcode == Opcode.PACK_BLOBS);
+        boolean hasEnded = packRuns.awaitRun(options, MAX_WAIT);
         try (ReadTransaction latest = client.beginLatest()) {
           yield createReply(hasEnded ? latest.getSnapshotTid() : 0);
         }
       }
       case LOAD_REFERENCES ->
           loadReferences(channel.in.readLong(), resume(SnapshotToken.read(channel.in)));
+      case LOAD_DETAILS ->
+          loadDetails(
+              channel.in.readLong(),
+              channel.in.readLong(),
+              channel.in.readLong(),
+              SnapshotToken.read(channel.in));
+      case TID_BEFORE -> {
+        OptionalLong tid = packRuns.findTidBefore(Duration.ofMillis(channel.in.readLong()));
+        yield tid.isPresent() ? createReply(tid.getAsLong()) : createReply(Status.OK, 0);
+      }
       case LAST_TID -> {
         awaitTid(channel.in.readLong());
         try (ReadTransaction verified = client.beginRead()) {
@@ -399,6 +421,25 @@ final class WorkerSession implements AutoCloseable {
     try (ReadTransaction transaction = beginAtOrBefore(tid)) {
       checkGeneration(pinned, transaction.getCacheGeneration());
       return createVersionReply(loadVersion(oid, transaction));
+    }
+  }
+
+  /** Answers for the version that starts at {@code startTid}, which is at most {@code lastTid}. */
+  private ByteBuffer loadDetails(
+      long oid, long startTid, long lastTid, @Nullable SnapshotToken token) {
+    awaitTid(startTid);
+    ReadTransaction pinned = token == null ? null : snapshot.resume(token);
+    for (long tid = lastTid; ; ) {
+      try (ReadTransaction transaction = beginAtOrBefore(tid)) {
+        checkGeneration(pinned, transaction.getCacheGeneration());
+        ObjectVersion version = loadVersion(oid, transaction);
+        if (version.startTid() <= Math.max(0, startTid)) {
+          return version.startTid() == startTid
+              ? DetailsBlobs.createReply(version, transaction)
+              : createReply(Status.OK, 0);
+        }
+        tid = version.startTid() - 1;
+      }
     }
   }
 

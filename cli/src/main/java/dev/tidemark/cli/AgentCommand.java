@@ -4,6 +4,7 @@ import dev.tidemark.agent.Agent;
 import dev.tidemark.agent.BlobCache;
 import dev.tidemark.agent.WorkerAccess;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
@@ -11,13 +12,16 @@ import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.QueuedOutput;
+import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.attribute.GroupPrincipal;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +106,8 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheDirectory(cacheDirectory)
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
-        Agent agent = new Agent(client, socket, access, blobCache, sharedMemoryBytes)) {
+        Agent agent =
+            new Agent(client, this::findTidBefore, socket, access, blobCache, sharedMemoryBytes)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
@@ -110,6 +115,16 @@ final class AgentCommand implements Callable<Integer> {
       clientClosed.complete(true);
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  /** Only a pack needs it, so it keeps no connection. */
+  private OptionalLong findTidBefore(Duration age) {
+    try (Cluster cluster = new Cluster(connection, "agent")) {
+      return cluster.findTidBefore(age);
+    } catch (ControlException e) {
+      throw new UnavailableException(
+          "No server tells the cluster's running time: " + e.getMessage());
+    }
   }
 
   private static GroupPrincipal findGroup(String name) throws IOException {

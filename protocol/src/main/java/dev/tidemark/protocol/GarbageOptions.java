@@ -15,13 +15,16 @@ package dev.tidemark.protocol;
  *     start, as the time of ZODB's pack does
  * @param ignoresZodbState whether a ZODB database is collected although other databases may refer
  *     to it, or a copy into it may continue
+ * @param blobsOnly whether every object that is no blob and no chunk is a root. A primary of
+ *     release 0.4 deletes nothing then
  */
 public record GarbageOptions(
     long snapshotTid,
     boolean dryRun,
     boolean importedReferencesVerified,
     boolean acceptsLaterSnapshot,
-    boolean ignoresZodbState) {
+    boolean ignoresZodbState,
+    boolean blobsOnly) {
   /** Collects what was already garbage at the horizon, so every retained commit stays undoable. */
   public static final GarbageOptions DEFAULT = new GarbageOptions(0, false, false);
 
@@ -40,26 +43,31 @@ public record GarbageOptions(
   public static final long END_RETIRED_SET_OID = FIRST_RETIRED_SET_OID + 1024;
 
   public GarbageOptions(long snapshotTid, boolean dryRun, boolean importedReferencesVerified) {
-    this(snapshotTid, dryRun, importedReferencesVerified, false, false);
+    this(snapshotTid, dryRun, importedReferencesVerified, false, false, false);
   }
 
   /** Returns the options of a caller that has done the checks of ZODB's pack. */
-  public static GarbageOptions createForPack(long snapshotTid) {
-    return new GarbageOptions(snapshotTid, false, true, true, true);
+  public static GarbageOptions createForPack(long snapshotTid, boolean blobsOnly) {
+    return new GarbageOptions(snapshotTid, false, true, true, true, blobsOnly);
   }
 
   public GarbageOptions withZodbStateIgnored(boolean enabled) {
     return new GarbageOptions(
-        snapshotTid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, enabled);
+        snapshotTid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, enabled, blobsOnly);
   }
 
   public GarbageOptions withSnapshotTid(long tid) {
     return new GarbageOptions(
-        tid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, ignoresZodbState);
+        tid, dryRun, importedReferencesVerified, acceptsLaterSnapshot, ignoresZodbState, blobsOnly);
   }
 
   public GarbageOptions withDryRun(boolean enabled) {
     return new GarbageOptions(
-        snapshotTid, enabled, importedReferencesVerified, acceptsLaterSnapshot, ignoresZodbState);
+        snapshotTid,
+        enabled,
+        importedReferencesVerified,
+        acceptsLaterSnapshot,
+        ignoresZodbState,
+        blobsOnly);
   }
 }

@@ -15,6 +15,7 @@ import dev.tidemark.protocol.Message.CollectGarbage;
 import dev.tidemark.protocol.Message.GarbageStatus;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.context.ServerSettings;
@@ -131,7 +132,7 @@ class CollectionGuardsTest {
     assertThat(collect(NOW.withSnapshotTid(snapshotTid))).isInstanceOf(Refused.class);
 
     assertThat(exists(GARBAGE)).isTrue();
-    collect(GarbageOptions.createForPack(snapshotTid));
+    collect(GarbageOptions.createForPack(snapshotTid, false));
     assertThat(exists(GARBAGE)).isFalse();
   }
 
@@ -156,6 +157,36 @@ class CollectionGuardsTest {
         .noneMatch(this::exists);
     assertThat(client.call(client.createLink(true, 0, RECENTLY_UNLINKED)))
         .isInstanceOf(Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runOverBlobsKeepsEveryOtherObject(boolean isRetiredSetDamaged) {
+    byte[] chunk = Envelope.encode(ObjectKind.BLOB_CHUNK, new byte[1], new long[0], true);
+    client.commit(
+        LongStream.rangeClosed(FIRST_SWEPT, LAST_SWEPT + 1)
+            .mapToObj(oid -> new Write(oid, Write.CREATE, chunk))
+            .toArray(Write[]::new));
+    client.commit(
+        new Write(LIVE, Write.BLIND, Envelope.encode(new byte[1], new long[0], false)),
+        createWrite(GARBAGE, "", LAST_SWEPT + 1));
+    server.setCommitting(false);
+    CollectGarbage request =
+        new CollectGarbage(1, GarbageOptions.createForPack(Long.MAX_VALUE, true));
+    client.call(request);
+    client.call(request);
+    server.commitUntil(() -> !exists(FIRST_SWEPT));
+    assertThat(exists(LAST_SWEPT)).isTrue();
+    if (isRetiredSetDamaged) {
+      damagedOids.add(FIRST_RETIRED_SET_OID);
+    }
+
+    server = server.createRestarted();
+    server.scheduler.runFor(Duration.ofSeconds(25));
+
+    assertThat(LongStream.of(LAST_SWEPT, FIRST_RETIRED_SET_OID, GarbageOptions.END_RETIRED_SET_OID))
+        .noneMatch(this::exists);
+    assertThat(LongStream.of(LIVE, GARBAGE, LAST_SWEPT + 1)).allMatch(this::exists);
   }
 
   /** Leaves {@link #LAST_SWEPT} with a deleted target. The run keeps {@link #RECENTLY_UNLINKED}. */

@@ -19,6 +19,13 @@ final class MaintenanceCodec {
   private static final GarbageReport.Phase[] PHASES = GarbageReport.Phase.values();
   private static final long ACCEPTS_LATER_SNAPSHOT = 1;
   private static final long IGNORES_ZODB_STATE = 2;
+  private static final long BLOBS_ONLY = 4;
+
+  /**
+   * Cancels the field {@code dryRun}. A server of release 0.4 drops the flags, and must not collect
+   * everything in place of {@link #BLOBS_ONLY}, so that request reaches it as a dry run.
+   */
+  private static final long DELETES_BLOBS = 8;
 
   private MaintenanceCodec() {}
 
@@ -26,13 +33,15 @@ final class MaintenanceCodec {
     GarbageOptions options = request.options();
     out.putLong(request.runId())
         .putLong(options.snapshotTid())
-        .putBoolean(options.dryRun())
+        .putBoolean(options.dryRun() || options.blobsOnly())
         .putBoolean(options.importedReferencesVerified());
     TaggedFields.putLong(
         out,
         Tag.GARBAGE_FLAGS,
         (options.acceptsLaterSnapshot() ? ACCEPTS_LATER_SNAPSHOT : 0)
-            | (options.ignoresZodbState() ? IGNORES_ZODB_STATE : 0),
+            | (options.ignoresZodbState() ? IGNORES_ZODB_STATE : 0)
+            | (options.blobsOnly() ? BLOBS_ONLY : 0)
+            | (options.blobsOnly() && !options.dryRun() ? DELETES_BLOBS : 0),
         getDefaultFlags(options.importedReferencesVerified()));
     return out;
   }
@@ -47,10 +56,11 @@ final class MaintenanceCodec {
         runId,
         new GarbageOptions(
             snapshotTid,
-            dryRun,
+            dryRun && (flags & DELETES_BLOBS) == 0,
             verified,
             (flags & ACCEPTS_LATER_SNAPSHOT) != 0,
-            (flags & IGNORES_ZODB_STATE) != 0));
+            (flags & IGNORES_ZODB_STATE) != 0,
+            (flags & BLOBS_ONLY) != 0));
   }
 
   /** The agent of release 0.4 sends no flags, and its packs have verified the references. */

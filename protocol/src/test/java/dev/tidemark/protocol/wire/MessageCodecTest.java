@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.PrimaryRequest;
 import dev.tidemark.protocol.Message.Reserve;
@@ -41,6 +42,20 @@ class MessageCodecTest {
     assertThat(outline.header())
         .usingRecursiveComparison()
         .isEqualTo(new Reserve(7, 8, NO_OIDS, NO_OIDS, NO_OIDS, List.of(), 0, false));
+  }
+
+  @Test
+  void collectionOfBlobsIsADryRunForAServerThatDropsTaggedFields() {
+    GarbageOptions options = GarbageOptions.createForPack(7, true);
+    byte[] encoded = MessageCodec.encode(new Message.CollectGarbage(1, options));
+    int untaggedBytes =
+        MessageCodec.encode(new Message.CollectGarbage(1, GarbageOptions.DEFAULT)).length;
+
+    assertThat(MessageCodec.decode(ByteBuffer.wrap(encoded)))
+        .isEqualTo(new Message.CollectGarbage(1, options));
+    assertThat(MessageCodec.decode(ByteBuffer.wrap(Arrays.copyOf(encoded, untaggedBytes))))
+        .isEqualTo(
+            new Message.CollectGarbage(1, GarbageOptions.createForPack(7, false).withDryRun(true)));
   }
 
   @Test

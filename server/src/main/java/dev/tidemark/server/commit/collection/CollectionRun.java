@@ -51,6 +51,7 @@ final class CollectionRun {
   private final StoreReader store;
   private BitmapMemory memory = new BitmapMemory();
   private long runId;
+  private boolean blobsOnly;
   private GarbageReport report;
   private @Nullable Refused refusal;
 
@@ -73,6 +74,7 @@ final class CollectionRun {
   }
 
   void startMarking(GarbageOptions options) {
+    blobsOnly = options.blobsOnly();
     GarbageSearch search = new GarbageSearch(context, memory, options, report.snapshotTid());
     completePass(search, options.dryRun() ? this::finish : () -> awaitRequest(search));
   }
@@ -87,6 +89,7 @@ final class CollectionRun {
     context.guard().guardCandidates(_ -> true);
     long lastTid = context.getState().getLastTid();
     long retiredTid = store.getCurrentTid(GarbageOptions.FIRST_RETIRED_SET_OID);
+    blobsOnly = RetiredSet.hasOnlyBlobs(store, retiredTid);
     context.runInBackground(
         () -> {
           try {
@@ -113,7 +116,7 @@ final class CollectionRun {
       // The run that retired the set has passed the checks that these options omit.
       GarbageSearch search =
           new GarbageSearch(
-              context, memory, GarbageOptions.createForPack(snapshotTid), snapshotTid);
+              context, memory, GarbageOptions.createForPack(snapshotTid, blobsOnly), snapshotTid);
       context
           .guard()
           .guardCandidates(oid -> !search.isMarked(oid) && mayBeRetired(oid, retiredTid));
@@ -239,6 +242,9 @@ final class CollectionRun {
           List<Write> writes = set.encodeWrites(context.heapBytes());
           // A damaged set may have more objects than its replacement.
           writes.addAll(createDeletes(RetiredSet.streamStoredOids(store).skip(writes.size())));
+          if (blobsOnly) {
+            writes.add(RetiredSet.createBlobsOnlyWrite());
+          }
           return () -> retireGarbage(set, writes);
         });
   }
@@ -301,7 +307,7 @@ final class CollectionRun {
 
   private void deleteRetiredSet() {
     commitUntilSaved(
-        GarbageOptions.LABEL, createDeletes(RetiredSet.streamStoredOids(store)), this::finish);
+        GarbageOptions.LABEL, createDeletes(RetiredSet.streamAllOids(store)), this::finish);
   }
 
   private static List<Write> createDeletes(LongStream oids) {

@@ -163,7 +163,7 @@ public final class GarbageCollector {
       reason = "The database has issued OID %s, which is reserved".formatted(FIRST_RETIRED_SET_OID);
     } else if (store.getCurrentTid(ImportMarker.OID) > 0) {
       reason = "An import into this database is unfinished";
-    } else if (store.getCurrentTid(0) <= 0) {
+    } else if (store.getCurrentTid(0) <= 0 && !request.options().blobsOnly()) {
       reason = "The root, object 0, does not exist, so every object would be garbage";
     } else if (requiresExpiredSnapshot(request.options())) {
       reason =

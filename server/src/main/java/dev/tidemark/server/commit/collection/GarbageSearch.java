@@ -27,7 +27,7 @@ final class GarbageSearch {
   private final BitmapMemory memory;
   private final Marker marker;
   private final long snapshotTid;
-  private final boolean ignoresZodbState;
+  private final GarbageOptions options;
   private Stage stage = Stage.STARTING;
   private long markedTid;
 
@@ -45,12 +45,11 @@ final class GarbageSearch {
     this.context = context;
     this.store = context.getStore();
     this.memory = memory;
-    ignoresZodbState = options.ignoresZodbState();
+    this.options = options;
     this.snapshotTid = snapshotTid;
     garbageOids = new OidBitmap(memory);
     markedTid = context.getState().getLastTid();
-    marker =
-        new Marker(context, memory, snapshotTid, markedTid, options.importedReferencesVerified());
+    marker = new Marker(context, memory, snapshotTid, markedTid, options);
   }
 
   /** Does one step, and returns whether the pass is complete. */
@@ -115,14 +114,14 @@ final class GarbageSearch {
   }
 
   private void checkZodbState() {
-    if (!ignoresZodbState) {
+    if (!options.ignoresZodbState()) {
       ZodbChecks.checkState(store, markedTid);
     }
   }
 
   private void markIfRoot(long oid, long tid, ObjectKind kind, long sizeBytes) {
     objectCount++;
-    if (oid == 0 || kind == ObjectKind.BLOB_UPLOAD) {
+    if (oid == 0 || kind == ObjectKind.BLOB_UPLOAD || (options.blobsOnly() && !kind.isBlobPart())) {
       marker.markObject(oid);
     }
   }

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.UploadManifest;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.storage.ChangeLog;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.tree.MalformedTreeException;
@@ -50,7 +51,7 @@ final class Marker {
   private final ChangeLog changeLog;
   private final BooleanSupplier isOpen;
   private final long snapshotTid;
-  private final boolean importedReferencesVerified;
+  private final GarbageOptions options;
   private final int stepOids;
   private final OidBitmap markedOids;
   private final OidBitmap pendingOids;
@@ -71,14 +72,14 @@ final class Marker {
       BitmapMemory memory,
       long snapshotTid,
       long startTid,
-      boolean importedReferencesVerified) {
+      GarbageOptions options) {
     this.store = context.getStore();
     this.changeLog = context.validation().changeLog();
     this.isOpen = context.isOpen();
     this.stepOids = context.getTraceStepOids();
     this.snapshotTid = snapshotTid;
     this.startTid = startTid;
-    this.importedReferencesVerified = importedReferencesVerified;
+    this.options = options;
     markedOids = new OidBitmap(memory);
     pendingOids = new OidBitmap(memory);
     readTid = snapshotTid;
@@ -259,13 +260,17 @@ final class Marker {
   }
 
   private void checkEmptyList(Version version, byte[] envelope, ByteBuffer data) {
+    // ZODB refers to a blob only from a record of this form, whatever its pickles contain.
+    if (options.blobsOnly() && !(ZodbRecords.hasHeader(data) && ZodbRecords.isBlob(data))) {
+      return;
+    }
     if (!Envelope.hasCompleteReferences(envelope) && !lacksReferences(data)) {
       throw createRefusal(
           version,
           "does not state its references",
           "Store it again with References.of, or for ZODB use pack");
     }
-    if (!importedReferencesVerified && ZodbChecks.isImportedRecord(store, data)) {
+    if (!options.importedReferencesVerified() && ZodbChecks.isImportedRecord(store, data)) {
       throw createRefusal(
           version,
           "is an imported ZODB record, whose empty reference list may be wrong",

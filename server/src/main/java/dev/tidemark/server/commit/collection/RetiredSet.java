@@ -36,6 +36,12 @@ public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
   private static final int MAX_PAGE_OBJECTS =
       (int) (END_RETIRED_SET_OID - FIRST_RETIRED_SET_OID - 1);
 
+  /**
+   * An empty object that the commit of a set of only blobs stores too. The index has its TID, so
+   * the scope of the run is known even if every record is damaged.
+   */
+  private static final long BLOBS_ONLY_OID = END_RETIRED_SET_OID;
+
   /** The encoded set exists before the commit's admission, in the heap that no share uses. */
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;
 
@@ -143,6 +149,23 @@ public record RetiredSet(long runId, GarbageReport report, OidBitmap oids) {
   static LongStream streamStoredOids(StoreReader store) {
     return LongStream.range(FIRST_RETIRED_SET_OID, END_RETIRED_SET_OID)
         .takeWhile(oid -> store.getCurrentTid(oid) > 0);
+  }
+
+  /** Returns the write that states that the same commit's set has only blobs. */
+  static Write createBlobsOnlyWrite() {
+    return new Write(BLOBS_ONLY_OID, Write.BLIND, encodeEnvelope(new byte[0]));
+  }
+
+  /** Returns whether the set that {@code retiredTid} stored has only blobs. */
+  static boolean hasOnlyBlobs(StoreReader store, long retiredTid) {
+    return store.getCurrentTid(BLOBS_ONLY_OID) == retiredTid;
+  }
+
+  /** Returns the OIDs to delete after the sweep. */
+  static LongStream streamAllOids(StoreReader store) {
+    return LongStream.concat(
+        streamStoredOids(store),
+        LongStream.of(BLOBS_ONLY_OID).filter(oid -> store.getCurrentTid(oid) > 0));
   }
 
   private static void addWrite(List<Write> writes, byte[] envelope) {
