@@ -8,6 +8,7 @@ source "$(dirname "$model")/search.sh"
 check_result violated -DVOTERS=3 -DNO_RULE
 check_result violated -DVOTERS=3 -DUNCOMMITTED_BARRIER
 check_result violated -DVOTERS=3 -DUNBOUND_NONCE
+check_result violated -DVOTERS=3 -DUNVERIFIED_COMMIT
 five_voters=(-DVOTERS=5 -DTERMS=2 -DREBOOTS=0)
 check_result violated "${five_voters[@]}" -DLOSSES=1 -DNO_RULE
 check_result violated "${five_voters[@]}" -DLOSSES=1 -DUNVERIFIED_CANDIDATE
@@ -17,6 +18,7 @@ for mutation in NO_FENCE NO_VOTE_FENCE NO_APPEND_FENCE KEPT_VERIFICATION; do
 done
 two_moved_servers=(-DVOTERS=3 -DMOVES=2 -DLOSSES=0 -DREBOOTS=2 -DENTRIES=1)
 check_result violated "${two_moved_servers[@]}" -DUNBOUND_ASSIGNMENT
+check_result violated "${two_moved_servers[@]}" -DRELAYED_COMMIT
 recovery=(-DRECOVERY=1 -DLOSSES=0 -DREBOOTS=0 -DPAUSES=2 -DTERMS=2)
 for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT UNVERIFIED_WITNESS STALE_WITNESS; do
   check_result violated -DVOTERS=3 "${recovery[@]}" "-D$mutation"

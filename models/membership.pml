@@ -16,6 +16,9 @@
  *
  * With SWITCHES, leaders of four voters enable and disable the four-voter rule (FourVoterRule.java).
  *
+ * Of three committed voters, a verified follower commits the entries of its leader's term that both
+ * hold, even if that leader has ended or changed the voters since (FollowerCommit.java).
+ *
  * The entries form a tree, and a log is its last entry. Entry 0 is the empty log.
  */
 
@@ -292,6 +295,12 @@ inline acceptEntries() {
        :: else
        fi;
        completeChange()
+  :: else
+  fi;
+  if
+  :: COUNT(VOTERS_OF(choice)) == 3 && HAS(VOTERS_OF(choice), s) && !HAS(unverified, s) &&
+       entryTerm[committed[c]] == candidacyTerm[c] && committed[c] >= membershipEntry[choice] &&
+       choice > committed[c] -> committed[c] = choice
   :: else
   fi
 }

@@ -22,6 +22,10 @@
  * With four voters, a candidacy may also use the four-voter rule (FourVoterRule.java), and every
  * leader counts unverified voters. That covers any mixture of logs that enable and disable the rule.
  *
+ * Of three voters, a verified follower commits the entries of its leader's term that both hold, even
+ * if that leader has ended since (FollowerCommit.java). The leader's message reaches only a process
+ * that has answered its hello.
+ *
  * With DEPOSITS, a server moves its marker to a peer (MarkerDeposit.java), and may later be rolled
  * back to the disk that names the token.
  *
@@ -72,12 +76,14 @@
  *   UNCOMMITTED_BARRIER   holding the leader's new entry verifies a server before it is committed
  *   UNBOUND_NONCE         an election by every voter accepts a nonce newer than the candidacy
  *   UNVERIFIED_CANDIDATE  a majority of verified voters elects an unverified candidate
+ *   UNVERIFIED_COMMIT     an unverified follower commits the entries that it and its leader hold
  * These need MOVES > 0:
  *   NO_FENCE              a server never compares nonces
  *   NO_VOTE_FENCE         it does not compare them before it grants a vote
  *   NO_APPEND_FENCE       it does not compare them before it appends entries
  *   KEPT_VERIFICATION     a voter stays verified in an election by every voter
  *   UNBOUND_ASSIGNMENT    a process newer than the candidacy takes its assigned nonce (MOVES=2)
+ *   RELAYED_COMMIT        a process commits for a leader that ended before its start (MOVES=2)
  * These need RECOVERY=1:
  *   NO_EXPIRY             a marker outlasts the recovery
  *   KEPT_NONCE            an unverified server keeps its nonce when its marker expires
@@ -143,6 +149,8 @@
 #define HOLDS_TOKEN known, 23, 1
 #define AWAITS_WITNESS known, 24, 1 /* its marker has expired, but proves its disk */
 #define HAS_WITNESS known, 25, 1 /* a reply is on its way */
+/* Of three voters: this process led as c or started after c ended, so c never connected to it. */
+#define LACKS_CONNECTION(c) known, 25 + (c), 1
 /* The server's nonce in the entry that candidacy c appended at an index, or 0. */
 #define LOGGED_NONCE(c, index) logged, 9 * (c) + 3 * (index) - 12, 7
 
@@ -356,6 +364,7 @@ inline appendEntry() {
   candidacyLog[c] = candidacyLog[c] | (c << (2 * length - 2));
   SET(s, LOG, candidacyLog[c]);
   SET(s, ACKNOWLEDGED(c), length);
+  SET(s, LACKS_CONNECTION(c), VOTERS == 3);
   if
   :: needsEveryVoter[c] && length == initialLength[c] + 1 -> logNonce(s); SET(s, NONCE, 0)
   :: else
@@ -376,6 +385,12 @@ inline appendEntry() {
 #define BARRIER_LIMIT length
 #else
 #define BARRIER_LIMIT (length < commitIndex[c] -> length : commitIndex[c])
+#endif
+
+#ifdef UNVERIFIED_COMMIT
+#define FOLLOWER_COUNTS 1
+#else
+#define FOLLOWER_COUNTS !GET(s, UNVERIFIED)
 #endif
 
 inline acceptEntries() {
@@ -401,6 +416,13 @@ inline acceptEntries() {
        assert(!recovered || count < MAJORITY || length <= commitIndex[c]);
        commitIndex[c] = (count >= MAJORITY && length > commitIndex[c] -> length : commitIndex[c])
   :: else
+  fi;
+  if
+  :: VOTERS == 3 && FOLLOWER_COUNTS && !GET(s, LACKS_CONNECTION(c)) &&
+       length > initialLength[c] && length > commitIndex[c] ->
+       assert(!recovered);
+       commitIndex[c] = length
+  :: else
   fi
 }
 
@@ -421,6 +443,11 @@ inline endProcess() {
   endWitnessWait();
 #endif
   for (k : 1 .. CANDIDACIES) { SET(s, PROCESS_PRECEDES(k), 0) };
+#ifndef RELAYED_COMMIT
+  for (k : 1 .. candidacyCount) {
+    SET(s, LACKS_CONNECTION(k), GET(s, LACKS_CONNECTION(k)) || (VOTERS == 3 && elected[k] && !running[k]))
+  };
+#endif
   forgetNonce(s)
 }
 

@@ -32,6 +32,9 @@ interface Consensus {
   /** On the leader, appends an entry, or returns false if that must be tried again later. */
   boolean tryAppend(Entry.Kind kind, byte[] payload);
 
+  /** On a follower, commits the entries through {@code index}, which a majority holds. */
+  void advanceCommitIndex(long index);
+
   /** On the leader, reports that a voter which counts durably holds {@code index}. */
   void reportMatch(int memberId, long index);
 
@@ -78,4 +81,6 @@ interface Consensus {
   boolean isMember(int memberId);
 
   boolean isVoter(int memberId);
+
+  int getVoterCount();
 }

@@ -91,7 +91,7 @@ final class LibraryModels {
 
   static RaftMessage convertMessage(Endpoint sender, PeerMessage message) {
     return switch (message) {
-      case Append(int term, long generation, _, _, _, Batch batch, _) ->
+      case Append(int term, long generation, _, _, _, Batch batch, _, _) ->
           FACTORY
               .createAppendEntriesRequestBuilder()
               .setGroupId(GROUP_ID)

@@ -32,6 +32,11 @@ final class LinkTimer {
     }
   }
 
+  /** Returns the shortest round trip ever, or {@code Long.MAX_VALUE} before the first. */
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
   /** Returns by how much the longest round trip since the last call exceeded the shortest ever. */
   long takeMaxDelayNanos(long nowNanos) {
     long longestNanos = Math.max(maxRoundTripNanos, timedSerial == 0 ? 0 : nowNanos - sendNanos);

@@ -125,6 +125,13 @@ final class MicroRaftConsensus implements Consensus {
     return true;
   }
 
+  /** A heartbeat with that commit index would also postpone the election after a leader's end. */
+  @Override
+  public void advanceCommitIndex(long index) {
+    state.commitIndex(index);
+    node.applyLogEntries();
+  }
+
   @Override
   public void reportMatch(int memberId, long index) {
     if (matchTerm != state.term()) {
@@ -270,6 +277,11 @@ final class MicroRaftConsensus implements Consensus {
     return state.votingMembers().stream()
         .map(endpoint -> Endpoint.getMember(endpoint).id())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  @Override
+  public int getVoterCount() {
+    return state.votingMemberCount();
   }
 
   @Override

@@ -60,6 +60,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
   private final Handover handover;
   private final Elections elections;
   private final Acknowledger acknowledger;
+  private final FollowerCommit followerCommit = new FollowerCommit(this);
   private final Consensus consensus;
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
@@ -250,6 +251,7 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
         // acknowledged.
         fence.checkAppend(append.unanimousIndex(), lastIndex);
         gate.onAdmission(append.term(), append.admission());
+        followerCommit.recordAppend(append);
         if (append.unanimousIndex() <= consensus.getCommitIndex()) {
           log.recordUnanimousIndex(append.unanimousIndex());
         }
@@ -381,6 +383,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
     }
     if (verified != gate.isVerified()) {
       verified = gate.isVerified();
+    }
+    if (leading == null && !witnessSearch.isPending() && !acknowledger.isApplierOverloaded()) {
+      followerCommit.commitThrough(acknowledger.getDurableMatch());
     }
     if (publishMembers()) {
       network.closeRefusedConnections();

@@ -37,6 +37,7 @@ public final class MemoryNetwork {
   private Set<Integer> delayedRequesterIds = Set.of();
   private final Map<Integer, Long> delayNanosByAcceptorId = new HashMap<>();
   private long nanosPerByte;
+  private long addedLatencyNanos;
 
   MemoryNetwork(EventQueue events) {
     this.events = events;
@@ -49,6 +50,11 @@ public final class MemoryNetwork {
   /** Holds back the requests of {@code memberIds}, but not their replies, until the next call. */
   public void delayRequests(Set<Integer> memberIds) {
     delayedRequesterIds = memberIds;
+  }
+
+  /** Adds {@code latency} to each message. */
+  public void addLatency(Duration latency) {
+    addedLatencyNanos += latency.toNanos();
   }
 
   /** Limits each connection in each direction. */
@@ -71,7 +77,7 @@ public final class MemoryNetwork {
   }
 
   private long drawLatencyNanos() {
-    return events.random.nextLong(50_000, 250_000);
+    return addedLatencyNanos + events.random.nextLong(50_000, 250_000);
   }
 
   /** The peer port of one process. */

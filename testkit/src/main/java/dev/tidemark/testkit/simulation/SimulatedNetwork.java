@@ -118,13 +118,18 @@ final class SimulatedNetwork {
         && simulator.random.isHit(0.15);
   }
 
-  long getNanosPerByte(String from, String to) {
-    return Math.max(getNanosPerByte(from), getNanosPerByte(to));
+  /** Bytes that are still queued when a slow link recovers arrive at once. */
+  long computeTransferEnd(String from, String to, long startNanos, int byteCount) {
+    return Math.max(
+        computeTransferEnd(from, startNanos, byteCount),
+        computeTransferEnd(to, startNanos, byteCount));
   }
 
-  private long getNanosPerByte(String host) {
+  private long computeTransferEnd(String host, long startNanos, int byteCount) {
     SlowLink link = slowLinks.get(host);
-    return link != null && link.endNanos() > simulator.getNanos() ? link.nanosPerByte() : 0;
+    return link == null || link.endNanos() <= startNanos
+        ? startNanos
+        : Math.min(startNanos + byteCount * link.nanosPerByte(), link.endNanos());
   }
 
   /**

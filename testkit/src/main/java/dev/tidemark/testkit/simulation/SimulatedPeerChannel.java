@@ -87,10 +87,11 @@ final class SimulatedPeerChannel implements FrameChannel {
       retransmissionCount++;
       arrivalNanos += simulator.random.nextDurationNanos(1, 200);
     }
-    long nanosPerByte = network.getNanosPerByte(thread.process.name, getRemoteAddress());
     for (byte[] bytes : unflushed) {
       long startNanos = Math.max(arrivalNanos, lastArrivalNanos);
-      lastArrivalNanos = startNanos + bytes.length * nanosPerByte;
+      lastArrivalNanos =
+          network.computeTransferEnd(
+              thread.process.name, getRemoteAddress(), startNanos, bytes.length);
       peer.inbox.add(new Frame(bytes, startNanos, lastArrivalNanos));
     }
     unflushed.clear();

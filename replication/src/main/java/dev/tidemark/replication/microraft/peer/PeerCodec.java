@@ -134,7 +134,8 @@ final class PeerCodec {
               boolean degraded,
               Admission admission,
               Batch batch,
-              long unanimousIndex) -> {
+              long unanimousIndex,
+              long leaderDurableIndex) -> {
         frame
             .writeByte(APPEND)
             .writeInt(term)
@@ -142,7 +143,7 @@ final class PeerCodec {
             .writeLong(serial)
             .writeBoolean(degraded);
         batch.writeTo(frame.writeLong(admission.nonce()).writeLong(admission.index()));
-        frame.writeLong(unanimousIndex);
+        frame.writeLong(unanimousIndex).writeLong(leaderDurableIndex);
       }
       case Manifest(int term, long generation, CommitPoint point) ->
           point.writeTo(frame.writeByte(MANIFEST).writeInt(term).writeLong(generation));
@@ -218,7 +219,8 @@ final class PeerCodec {
               frame.readBoolean(),
               new Admission(frame.readLong(), frame.readLong()),
               Batch.readFrom(frame),
-              frame.readLong());
+              frame.readLong(),
+              frame.isReadable() ? frame.readLong() : 0);
       case MANIFEST -> new Manifest(term, frame.readLong(), CommitPoint.readFrom(frame));
       case APPEND_REPLY ->
           new AppendReply(

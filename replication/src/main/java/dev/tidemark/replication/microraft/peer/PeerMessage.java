@@ -54,6 +54,8 @@ public sealed interface PeerMessage
    * @param serial counts the messages to one follower, whose echo of it times the link
    * @param degraded whether the follower is much slower than a majority of the voters
    * @param unanimousIndex a committed index that every voter has acknowledged; 0 if there is none
+   * @param leaderDurableIndex the entries through it are committed once they are durable on the
+   *     follower; 0 if the two are no majority, and from release 0.4
    */
   record Append(
       int term,
@@ -62,7 +64,8 @@ public sealed interface PeerMessage
       boolean degraded,
       Admission admission,
       Batch batch,
-      long unanimousIndex)
+      long unanimousIndex,
+      long leaderDurableIndex)
       implements PeerMessage {
     public Append(
         int term,
@@ -71,7 +74,7 @@ public sealed interface PeerMessage
         boolean degraded,
         Admission admission,
         Batch batch) {
-      this(term, generation, serial, degraded, admission, batch, 0);
+      this(term, generation, serial, degraded, admission, batch, 0, 0);
     }
   }
 

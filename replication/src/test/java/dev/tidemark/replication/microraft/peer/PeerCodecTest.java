@@ -22,7 +22,7 @@ class PeerCodecTest {
   void fieldsOfALaterReleaseAreIgnored() {
     for (PeerMessage message :
         List.of(
-            new Append(3, 4, 5, false, Admission.NONE, new Batch(9, 2, 8, List.of()), 7),
+            new Append(3, 4, 5, false, Admission.NONE, new Batch(9, 2, 8, List.of()), 7, 9),
             new VoteRequest(3, true, true, 2, 9).withUnanimousIndex(7, true),
             new VoteReply(3, true, true, 4, 5, true, 7),
             new StopReply(true, false, true),
@@ -32,6 +32,13 @@ class PeerCodecTest {
       assertThat(decodeExtended(message, 0)).isEqualTo(message);
       assertThat(decodeExtended(message, 13)).isEqualTo(message);
     }
+  }
+
+  @Test
+  void appendOfRelease04HasNoDurableIndex() {
+    Batch batch = new Batch(9, 2, 8, List.of());
+    assertThat(decodeExtended(new Append(3, 4, 5, false, Admission.NONE, batch, 7, 9), -Long.BYTES))
+        .isEqualTo(new Append(3, 4, 5, false, Admission.NONE, batch, 7, 0));
   }
 
   @Test
