@@ -158,6 +158,8 @@ between threads. The target of 100 needs one round trip less through a standby. 
 - Of three voters, a follower knows that an entry is committed once it and the leader have it durably. With a grant that is sent at the holder's proposal,
   every hand-over would average two round trips. But the follower would decide commits outside the library, beside the rejoin rule and membership changes.
 
+The second was [built later](hot-node.md).
+
 With `--round-trip 40ms`, where only round trips count, 12 clients take 2.9 for each update, and 3 clients 3.5. With so
 few the queue runs empty, and the next writer needs a round trip to ask for a free lock. A vote that turns into a
 reservation when it conflicts would save that, and was not built.

@@ -631,12 +631,28 @@ public sealed interface Message {
    *
    * @param cacheFault whether the vote read a version that was not current at its own snapshot
    * @param keys for the maps among {@code oids}, a key that conflicted, if the primary knows one
+   * @param contended whether another transaction reserves one of {@code oids}, so that a retry
+   *     without a reservation would conflict too. Tagged
    */
   record Conflict(
-      long[] oids, long[] currentTids, boolean cacheFault, long requiredTid, List<MapKey> keys)
+      long[] oids,
+      long[] currentTids,
+      boolean cacheFault,
+      long requiredTid,
+      List<MapKey> keys,
+      boolean contended)
       implements PrimaryReply {
+    public Conflict(
+        long[] oids, long[] currentTids, boolean cacheFault, long requiredTid, List<MapKey> keys) {
+      this(oids, currentTids, cacheFault, requiredTid, keys, false);
+    }
+
     public Conflict(long[] oids, long[] currentTids, boolean cacheFault, long requiredTid) {
       this(oids, currentTids, cacheFault, requiredTid, List.of());
+    }
+
+    public Conflict toContended() {
+      return new Conflict(oids, currentTids, cacheFault, requiredTid, keys, true);
     }
   }
 

@@ -273,18 +273,20 @@ class CommitQueueTest {
   @CsvSource({"2, 1000, false", "50, 40, true"})
   void smallVotesOfManyClientsAreShedInsteadOfFillingFiles(
       int clientCount, int voteCount, boolean expectsShedding) {
-    editor.call(new Message.Reserve(7, new long[] {1}));
+    List<ScriptedServer.Client> clients =
+        Stream.generate(server::connect).limit(clientCount).toList();
+    server.setCommitting(false);
     List<Request> waiters = new ArrayList<>();
-    for (ScriptedServer.Client client :
-        Stream.generate(server::connect).limit(clientCount).toList()) {
+    for (ScriptedServer.Client client : clients) {
       for (int count = 0; count < voteCount; count++) {
-        waiters.add(new Request(client, client.createCommit(createObject(1, 1))));
+        waiters.add(new Request(client, client.createCommit(createObject(1 + waiters.size(), 1))));
       }
     }
 
     assertThat(waiters.stream().anyMatch(waiter -> waiter.hasRefusal(ErrorCode.QUEUE_TIMEOUT)))
         .isEqualTo(expectsShedding);
-    editor.call(Message.Reserve.createRelease(7));
+    server.setCommitting(true);
+    server.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(waiters).allMatch(waiter -> waiter.getReply() != null);
   }
 

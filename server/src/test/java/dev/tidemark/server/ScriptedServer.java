@@ -252,8 +252,9 @@ final class ScriptedServer {
                 core.getCounters().admission.poolBytes.get(),
                 core.getCounters().admission.queuedCount.get(),
                 core.getSpool().getHeapBytes(),
-                core.getSpool().getFileBytes()))
-        .as("pool, queues, spool in the heap, spool in files")
+                core.getSpool().getFileBytes(),
+                core.getSpool().getWaiterBudget().getUsedBytes()))
+        .as("pool, queues, spool in the heap, spool in files, waiters")
         .containsOnly(0L);
   }
 

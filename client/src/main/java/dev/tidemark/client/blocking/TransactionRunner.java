@@ -33,7 +33,7 @@ final class TransactionRunner {
   /** A transaction with this many locks reserves them after its first conflict. */
   private static final int LARGE_TRANSACTION_LOCKS = 8;
 
-  /** A smaller transaction reserves its objects after this many conflicts. */
+  /** A smaller one reserves after this many conflicts, or after one on a reserved object. */
   private static final int CONFLICTS_BEFORE_RESERVATION = 2;
 
   /** The client's budget alone would let one overloaded kind of transaction retry forever. */
@@ -204,7 +204,9 @@ final class TransactionRunner {
     plan.addAttempt(snapshot, conflict.getOids());
     rereadOids = snapshot.selectCachedReads(plan.listFirstOids(Limits.MAX_REQUEST_OIDS));
     long minLockCount =
-        ++conflictCount >= CONFLICTS_BEFORE_RESERVATION ? 1 : LARGE_TRANSACTION_LOCKS;
+        ++conflictCount >= CONFLICTS_BEFORE_RESERVATION || snapshot.isContended()
+            ? 1
+            : LARGE_TRANSACTION_LOCKS;
     return plan.getLockCount() >= minLockCount;
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes of objects, as they enter the cache
  * @param compressedWrites of objects and maps, as they are sent
  * @param commitIdObserver learns each commit ID before it is sent
+ * @param contentionObserver learns that its conflict is on an object that another reserves
  * @param cacheAdmission whether the written versions enter the cache
  */
 public record CommitRequest(
@@ -37,6 +38,7 @@ public record CommitRequest(
     boolean danglingAllowed,
     long[] protectedOids,
     Consumer<CommitId> commitIdObserver,
+    Runnable contentionObserver,
     String clientName,
     String label,
     byte[] metadata,
@@ -139,6 +141,9 @@ public record CommitRequest(
   /** Reports {@code conflict} to the session, and returns the application's exception. */
   ConflictException reportConflict(Session session, Conflict conflict) {
     session.counters.conflicts.increment();
+    if (conflict.contended()) {
+      contentionObserver.run();
+    }
     for (int index = 0; conflict.cacheFault() && index < conflict.oids().length; index++) {
       long oid = conflict.oids()[index];
       if (conflict.currentTids()[index] <= point.tid()) {

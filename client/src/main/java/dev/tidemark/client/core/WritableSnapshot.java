@@ -71,6 +71,7 @@ public final class WritableSnapshot extends Snapshot {
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private final CommitAttempts attempts = new CommitAttempts();
   private long reservationId;
+  private boolean isContended;
   private @Nullable LongConsumer accessObserver;
   private @Nullable CommitRequest votedRequest;
   private @Nullable GrantedVote grantedVote;
@@ -225,6 +226,11 @@ public final class WritableSnapshot extends Snapshot {
   /** Names the reservation that this transaction's vote consumes. */
   public void setReservationId(long newReservationId) {
     reservationId = newReservationId;
+  }
+
+  /** Returns whether its vote has conflicted on an object that another transaction reserves. */
+  public boolean isContended() {
+    return isContended;
   }
 
   public boolean hasReservation() {
@@ -445,6 +451,7 @@ public final class WritableSnapshot extends Snapshot {
             danglingAllowed,
             protectedWrites.listOids(writes::containsKey, mapWrites),
             commitIdObserver.andThen(attempts::recordAttempt),
+            () -> isContended = true,
             session.options.name(),
             label,
             metadata,

@@ -41,6 +41,7 @@ class PlainRetryTest extends ScriptedSession {
   private BlockingClient client;
   private Message reservationReply = new Reserved(60_000, new long[0], 0);
   private boolean savesReservedVotes = true;
+  private boolean isContended;
   private long heldId;
 
   @BeforeEach
@@ -236,6 +237,15 @@ class PlainRetryTest extends ScriptedSession {
   }
 
   @Test
+  void runReservesAfterOneConflictOnAContendedObject() {
+    isContended = true;
+
+    client.run(tx -> storeObjects(tx, FIRST_OID, 1));
+
+    assertEvents("conflict reserve saved");
+  }
+
+  @Test
   void retryWaitIncludesARefusedReservation() {
     reservationReply = new Refused(ErrorCode.QUEUE_TIMEOUT, "overloaded", 1);
     scheduler.onPoll =
@@ -346,7 +356,10 @@ class PlainRetryTest extends ScriptedSession {
         events.add(isSaved ? "saved" : "conflict");
         invalidate(tid, oids);
         server.reply(
-            request, isSaved ? new Saved(tid) : new Conflict(oids, new long[] {tid}, false, tid));
+            request,
+            isSaved
+                ? new Saved(tid)
+                : new Conflict(oids, new long[] {tid}, false, tid, List.of(), isContended));
       }
     }
   }

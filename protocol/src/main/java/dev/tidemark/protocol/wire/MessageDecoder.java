@@ -180,7 +180,12 @@ final class MessageDecoder {
       case CONFLICT -> {
         long[] oids = in.getLongs(MAX_ELEMENTS);
         yield new Conflict(
-            oids, in.getParallelLongs(oids), in.getBoolean(), in.getLong(), decodeMapKeys(in));
+            oids,
+            in.getParallelLongs(oids),
+            in.getBoolean(),
+            in.getLong(),
+            decodeMapKeys(in),
+            TaggedFields.read(in).getLong(Tag.CONTENDED, 0) != 0);
       }
       case REFUSED -> new Refused(in.getEnum(ERROR_CODES), in.getString(), in.getInt());
       case APPLY_PROGRESS ->

@@ -223,6 +223,7 @@ final class MessageEncoder {
             .putLong(m.requiredTid());
         out.putInt(m.keys().size());
         m.keys().forEach(key -> out.putLong(key.rootOid()).putBytes(key.key()));
+        TaggedFields.putLong(out, Tag.CONTENDED, m.contended() ? 1 : 0, 0);
       }
       case Refused m ->
           out.putEnum(MessageType.REFUSED)

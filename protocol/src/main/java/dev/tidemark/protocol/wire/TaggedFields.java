@@ -36,7 +36,8 @@ final class TaggedFields {
     WRITER_KEY_ID,
     NEEDS_SHORTER_HISTORY,
     HORIZON_TID,
-    BACKWARD_STEPS
+    BACKWARD_STEPS,
+    CONTENDED
   }
 
   private static final Tag[] TAGS = Tag.values();

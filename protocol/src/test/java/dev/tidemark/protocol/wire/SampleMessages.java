@@ -178,7 +178,7 @@ public final class SampleMessages {
         new BarrierProposed(7, 8),
         new Voted(2000),
         new Saved(1),
-        new Conflict(oids, tids, true, 12, List.of(new MapKey(5, new byte[] {1, 2}))),
+        new Conflict(oids, tids, true, 12, List.of(new MapKey(5, new byte[] {1, 2})), true),
         new Refused(ErrorCode.DISK_FULL, "reason", 7),
         new Message.ApplyProgress(1, 2, 3, 4, true),
         new OutcomeUnknown(),

@@ -41,6 +41,8 @@ final class Admission implements AdmissionQueue.Listener {
 
   private record Decoding(DecodedRequest decoded, @Nullable StoredLocks storedLocks) {}
 
+  private record LockWait(long blockerId, long sizeBytes) {}
+
   private final CommitContext context;
   private final AdmissionQueue queue;
   private final Owner owner;
@@ -55,6 +57,7 @@ final class Admission implements AdmissionQueue.Listener {
   private @Nullable DecodedRequest decoded;
   private @Nullable Locks locks;
   private @Nullable StoredLocks storedLocks;
+  private @Nullable LockWait lockWait;
   private boolean decoding;
   private boolean released;
 
@@ -189,6 +192,34 @@ final class Admission implements AdmissionQueue.Listener {
     }
   }
 
+  /** Counts its heap as that of a waiter for {@code blockerId}, or returns its refusal. */
+  @Nullable Refused findLockWaitRefusal(long blockerId) {
+    if (lockWait != null) {
+      return null;
+    }
+    long sizeBytes =
+        (request == null ? 0 : request.messageBytes())
+            + (storedLocks == null ? 0 : storedLocks.indexedBytes());
+    Refused refusal =
+        context
+            .spool()
+            .getWaiterBudget()
+            .chargeOrRefuse(blockerId, sizeBytes, context.scheduler().getNanos());
+    if (refusal == null) {
+      lockWait = new LockWait(blockerId, sizeBytes);
+    } else {
+      context.counters().overloadRefusals.increment();
+    }
+    return refusal;
+  }
+
+  void endLockWait() {
+    if (lockWait != null) {
+      context.spool().getWaiterBudget().releaseCharge(lockWait.blockerId(), lockWait.sizeBytes());
+      lockWait = null;
+    }
+  }
+
   /** Suspends a reservation for good. */
   void keepOnlyLocks() {
     suspend();
@@ -202,6 +233,7 @@ final class Admission implements AdmissionQueue.Listener {
   /** Frees everything. The lock table must no longer have the locks. */
   void release() {
     released = true;
+    endLockWait();
     if (decoding) {
       return;
     }

@@ -29,8 +29,10 @@ public final class LockStorage {
    * Locks that are valid until {@code releaser} runs.
    *
    * @param buffer null unless they are packed
+   * @param indexedBytes their heap in the spool, or 0 if they are packed
    */
-  record StoredLocks(Locks locks, @Nullable SpoolBuffer buffer, Runnable releaser) {}
+  record StoredLocks(
+      Locks locks, @Nullable SpoolBuffer buffer, long indexedBytes, Runnable releaser) {}
 
   private final Spool spool;
 
@@ -50,7 +52,8 @@ public final class LockStorage {
         locks.estimateTableBytes() + CommitCost.computeHeapBytes(mapSize, locks.maps());
     boolean isSmall = indexedBytes <= Math.min(MAX_INDEXED_BYTES, spool.getMaxHeapChargeBytes());
     if (isSmall && spool.tryChargeLocks(ownerId, indexedBytes)) {
-      return new StoredLocks(locks, null, () -> spool.releaseHeap(ownerId, indexedBytes));
+      return new StoredLocks(
+          locks, null, indexedBytes, () -> spool.releaseHeap(ownerId, indexedBytes));
     }
     if (isSmall && !flow.holdsLocks() && overflowCount.get() >= MAX_OVERFLOW_COUNT) {
       throw new SpoolException(
@@ -62,6 +65,7 @@ public final class LockStorage {
     return new StoredLocks(
         new PackedLocks(buffer.viewBytes()),
         buffer,
+        0,
         () -> {
           overflowCount.addAndGet(-addedCount);
           buffer.release();

@@ -58,6 +58,12 @@ final class Proposer {
     /** The commit has left the queue, and enters the log. */
     void onLogged();
 
+    /**
+     * The commit is in the log, and will be applied as {@code tid} unless the term ends. There is
+     * no such call if a fence may precede it.
+     */
+    void onAppended(long tid);
+
     /** Replaces all other calls: the commit has waited too long, and is not logged. */
     void onShed(Refused refusal);
   }
@@ -93,6 +99,7 @@ final class Proposer {
   private final ReplicatedLog log;
   private final Scheduler scheduler;
   private final ClusterClock clock;
+  private final Supplier<ReplicatedState> appliedState;
   private final int maxInlineBytes;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private final ProposalQueue<QueuedCommit> commits;
@@ -105,6 +112,7 @@ final class Proposer {
   private @Nullable StagedCommit staged;
   private long bytesInFlight;
   private long nextSequence;
+  private long lastFenceSequence = -1;
   private TidResidue residue;
   private long lastAssignedTid;
   private boolean flushScheduled;
@@ -118,6 +126,7 @@ final class Proposer {
     this.term = term;
     this.log = context.environment().log();
     this.clock = context.clock();
+    this.appliedState = context.state();
     this.scheduler = context.scheduler();
     this.maxInlineBytes = context.settings().maxInlineCommitBytes();
     this.pacer = new EntryPacer(maxInlineBytes, scheduler.getNanos());
@@ -339,7 +348,30 @@ final class Proposer {
     pacer.recordEntry(commits.isEmpty(), nowNanos);
     bytesInFlight += entry.length;
     log.append(term, entry);
+    reportAppendedCommits(commands, completions);
     return true;
+  }
+
+  private void reportAppendedCommits(
+      List<Command> commands, List<@Nullable Completion> completions) {
+    for (int index = 0; index < commands.size(); index++) {
+      Completion completion = completions.get(index);
+      switch (commands.get(index)) {
+        case Command.Fence _ -> lastFenceSequence = nextSequence - 1;
+        case Command.Commit commit -> reportAppended(commit.commitId(), commit.tid(), completion);
+        case Command.CommitStaged commit ->
+            reportAppended(commit.commitId(), commit.tid(), completion);
+        default -> {}
+      }
+    }
+  }
+
+  private void reportAppended(CommitId commitId, long tid, @Nullable Completion completion) {
+    if (completion instanceof CommitCompletion commit
+        && lastFenceSequence < nextSequence - entriesInFlight.size()
+        && appliedState.get().acceptsCommit(commitId)) {
+      commit.onAppended(tid);
+    }
   }
 
   /** Starts to stage a large commit if its turn comes first. */

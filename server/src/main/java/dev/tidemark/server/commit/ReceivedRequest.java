@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param header the whole message, or its outline if it is {@code encoded}
  * @param encoded the bytes of a request that is too large to wait in decoded form
  * @param decoded the result of the checks, if a small request has had them
+ * @param messageBytes the heap that it has in the spool, unless it is {@code encoded}
  * @param releaser frees its space in the spool
  */
 record ReceivedRequest(
@@ -23,10 +24,11 @@ record ReceivedRequest(
     RequestSize size,
     @Nullable SpoolBuffer encoded,
     @Nullable DecodedRequest decoded,
+    long messageBytes,
     Runnable releaser) {
   /** Wraps a request that is not in the spool: one of a fixed size, or the primary's own. */
   static ReceivedRequest createUncharged(PrimaryRequest message, @Nullable DecodedRequest decoded) {
-    return new ReceivedRequest(message, RequestSize.measure(message), null, decoded, () -> {});
+    return new ReceivedRequest(message, RequestSize.measure(message), null, decoded, 0, () -> {});
   }
 
   /**
@@ -57,6 +59,7 @@ record ReceivedRequest(
         size,
         null,
         result,
+        messageBytes + addedBytes,
         () -> {
           spool.releaseHeap(ownerId, addedBytes);
           releaser.run();

@@ -98,7 +98,7 @@ final class RequestReceiver {
     if (heapBytes > MAX_DECODED_BYTES) {
       return null;
     }
-    ReceivedRequest request = new ReceivedRequest(message, size, null, null, () -> {});
+    ReceivedRequest request = new ReceivedRequest(message, size, null, null, 0, () -> {});
     boolean isEarly = message instanceof Vote vote && !context.hasApplied(vote.snapshotTid());
     return decodes && !isEarly
         ? request.tryDecode(context, ownerId, 0)
@@ -135,7 +135,7 @@ final class RequestReceiver {
     }
     listener.onReceived(
         new ReceivedRequest(
-            (PrimaryRequest) outline.header(), outline.size(), buffer, null, buffer::release));
+            (PrimaryRequest) outline.header(), outline.size(), buffer, null, 0, buffer::release));
   }
 
   private void refuseRequest(SpoolException cause, Listener listener) {

@@ -21,9 +21,13 @@ import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.storage.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +111,14 @@ final class Reservations {
       hasLocks = true;
       queue.add(this, listQueueIds(admission.getLocks()));
       scheduleOverloadCheck();
+      if (reply != null) {
+        refusal =
+            admission.findLockWaitRefusal(
+                lockRequest == null ? ~queue.getAwaitedId(this) : lockRequest.getBlockerTicket());
+        if (refusal != null) {
+          onRefused(refusal);
+        }
+      }
     }
 
     @Override
@@ -131,8 +143,19 @@ final class Reservations {
         // A vote has consumed it and is about to replace its locks. Nothing would release a pin.
         return;
       }
-      long grantTid = context.state().get().getLastTid();
-      keyPin = recentKeys.pinAfter(grantTid);
+      admission.endLockWait();
+      long appliedTid = context.state().get().getLastTid();
+      keyPin = recentKeys.pinAfter(appliedTid);
+      long[] grantTid = {appliedTid};
+      LongSet loggedIds = new LongOpenHashSet(0);
+      lockTable.visitPassedCommits(
+          Objects.requireNonNull(lockRequest),
+          (tid, lockId, isExclusive) -> {
+            grantTid[0] = Math.max(grantTid[0], tid);
+            if (isExclusive) {
+              loggedIds.add(lockId);
+            }
+          });
       long nowNanos = scheduler.getNanos();
       expiryNanos = nowNanos + getTimeoutNanos();
       maxExpiryNanos =
@@ -140,7 +163,9 @@ final class Reservations {
       scheduleExpiry(id, periodNanos);
       answer(
           new Reserved(
-              TimeUnit.NANOSECONDS.toMillis(periodNanos), listChangedOids(this), grantTid));
+              TimeUnit.NANOSECONDS.toMillis(periodNanos),
+              listChangedOids(this, loggedIds),
+              grantTid[0]));
     }
 
     long getTimeoutNanos() {
@@ -202,6 +227,11 @@ final class Reservations {
   boolean isGranted(long reservationId) {
     Reservation reservation = reservationId == 0 ? null : reservations.get(reservationId);
     return reservation != null && reservation.keyPin != null;
+  }
+
+  /** Returns whether a reservation holds or awaits the lock for writing one of {@code oids}. */
+  boolean reservesAny(long[] oids) {
+    return Arrays.stream(oids).anyMatch(queue::isReserved);
   }
 
   /**
@@ -375,15 +405,21 @@ final class Reservations {
     release(reservationId);
   }
 
-  /** The IDs of other locks than those of objects lie outside the range of OIDs. */
-  private long[] listChangedOids(Reservation reservation) {
+  /**
+   * Includes {@code loggedIds}, which commits that are not applied yet write. The IDs of other
+   * locks than those of objects lie outside the range of OIDs.
+   */
+  private long[] listChangedOids(Reservation reservation, LongSet loggedIds) {
     ObjectStore store = context.environment().store();
     return reservation
         .admission
         .getLocks()
         .streamIds()
         .filter(id -> id >= 0 && id <= Limits.MAX_OID)
-        .filter(oid -> Math.abs(store.getCurrentTid(oid)) > reservation.snapshotTid)
+        .filter(
+            oid ->
+                loggedIds.contains(oid)
+                    || Math.abs(store.getCurrentTid(oid)) > reservation.snapshotTid)
         .limit(Limits.MAX_REQUEST_OIDS)
         .toArray();
   }

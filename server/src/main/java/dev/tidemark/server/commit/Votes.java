@@ -351,8 +351,11 @@ final class Votes {
       } else if (isOverdueForLocks()) {
         context.counters().admission.shedCount.incrementAndGet();
         end(LoadShedding.createRefusal("contended objects", delayedVoteCounts.size()));
-      } else {
-        suspendUnlessRefused();
+      } else if (suspendUnlessRefused() && !hasReservation) {
+        Refused refusal = admission.findLockWaitRefusal(blockerTicket);
+        if (refusal != null) {
+          end(refusal);
+        }
       }
     }
 
@@ -398,6 +401,7 @@ final class Votes {
 
     private void onGranted() {
       setDelayed(false);
+      admission.endLockWait();
       stage = Stage.LOCKED;
       if (admission.isActive()) {
         validate();
@@ -489,6 +493,9 @@ final class Votes {
             Command.Confirm.TERM_ONLY,
             CommitCoordinator.whenApplied(() -> voteReply.accept(refused), voteReply));
         release();
+      } else if (rejection instanceof Conflict conflict
+          && reservations.reservesAny(conflict.oids())) {
+        end(conflict.toContended());
       } else {
         end(rejection);
       }
@@ -595,6 +602,11 @@ final class Votes {
     public void onLogged() {
       admission.recordLogged();
       charge.recordLogged(admission.getFootprint());
+    }
+
+    @Override
+    public void onAppended(long tid) {
+      lockTable.markLogged(Objects.requireNonNull(lockRequest), tid);
     }
 
     @Override

@@ -206,6 +206,11 @@ public final class ReplicatedState {
     return position;
   }
 
+  /** Returns whether a commit with {@code commitId} would be saved, if it were applied next. */
+  public boolean acceptsCommit(CommitId commitId) {
+    return commitId.baseTid() >= commitFloorTid && !fences.contains(commitId);
+  }
+
   public long getLastTid() {
     return lastTid;
   }

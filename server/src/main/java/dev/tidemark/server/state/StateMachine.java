@@ -194,8 +194,7 @@ public final class StateMachine {
         startEpoch(next, epochId, startTid);
       }
       case Command.Commit commit -> {
-        CommitId commitId = commit.commitId();
-        if (commitId.baseTid() >= next.commitFloorTid && !next.fences.contains(commitId)) {
+        if (next.acceptsCommit(commit.commitId())) {
           applyCommit(next, commit);
           return commit.tid();
         }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * all the objects of all waiters. It cannot starve either: a writer that passes it makes it fail.
  * Only {@link Request#reserving reserving} requests keep later writers out while they wait.
  *
+ * <p>A reservation does not wait for a {@linkplain #markLogged logged} commit, since its grant can
+ * travel while that commit is replicated. Its vote does wait, so no two votes ever hold a lock.
+ *
  * <p>A lock that only one request names costs one insertion and one removal, and no allocation.
  * {@link PackedLocks} are not inserted, but compared with each other request.
  */
@@ -67,6 +70,17 @@ public final class LockTable {
     /** Whether this is a reservation, or the vote that consumes one. */
     private boolean reserving;
 
+    private final boolean isReservation;
+
+    /** The TID of its commit once that is logged, and otherwise 0. */
+    private long loggedTid;
+
+    /**
+     * Whether it still waits after a commit on one of its locks. Such a vote may never fail early,
+     * as when it adds to a counter or is not decoded, so reservations stop passing it.
+     */
+    private boolean hasOutlastedCommit;
+
     private State state = State.BLOCKED;
 
     /** Where the last check stopped, so that only a release of that lock repeats the check. */
@@ -82,6 +96,7 @@ public final class LockTable {
       this.isPacked = packedLocks != null;
 
       this.reserving = reserving;
+      this.isReservation = reserving;
       this.onGranted = onGranted;
       this.onBlocked = onBlocked;
     }
@@ -114,10 +129,19 @@ public final class LockTable {
       }
     }
 
+    boolean passes(Request other) {
+      return isReservation && other.loggedTid != 0;
+    }
+
     /** Returns whether it delays {@code other}, whose lock is incompatible with one of its own. */
     boolean precedes(Request other, boolean otherIsExclusive) {
       return state == State.GRANTED || (ticket < other.ticket && (reserving || !otherIsExclusive));
     }
+  }
+
+  /** Gets one lock of the logged commit {@code tid}. */
+  public interface PassedCommitVisitor {
+    void visitCommit(long tid, long lockId, boolean isExclusive);
   }
 
   private enum State {
@@ -142,6 +166,12 @@ public final class LockTable {
       this.request = request;
       this.exclusive = exclusive;
       this.lockId = lockId;
+    }
+
+    /** Returns whether its request waits, and its last check stopped at this lock. */
+    boolean isBlocking() {
+      return request.state == State.BLOCKED
+          && equals(request.queuedClaims.get(request.blockedIndex));
     }
 
     boolean isSole() {
@@ -172,6 +202,36 @@ public final class LockTable {
   public void release(Request request) {
     dequeue(request);
     grantCandidates();
+  }
+
+  /** Lets reservations pass a granted vote, whose commit has entered the log as {@code tid}. */
+  public void markLogged(Request vote, long tid) {
+    vote.loggedTid = tid;
+    for (Claim held : vote.queuedClaims) {
+      for (Claim claim = queues.get(held.lockId);
+          claim != null && (held.exclusive || claim.exclusive);
+          claim = claim.next) {
+        if (claim.request.isReservation && claim.isBlocking()) {
+          addCandidate(claim.request);
+        }
+      }
+    }
+    grantCandidates();
+  }
+
+  /**
+   * Reports the logged commits that hold an incompatible lock beside a granted {@code reservation}.
+   */
+  public void visitPassedCommits(Request reservation, PassedCommitVisitor visitor) {
+    for (Claim own : reservation.queuedClaims) {
+      for (Claim claim = queues.get(own.lockId);
+          claim != null && (own.exclusive || claim.exclusive);
+          claim = claim.next) {
+        if (claim.request.loggedTid != 0) {
+          visitor.visitCommit(claim.request.loggedTid, own.lockId, claim.exclusive);
+        }
+      }
+    }
   }
 
   /** Swaps a reservation for its vote, with no grant to anyone in between. */
@@ -253,10 +313,9 @@ public final class LockTable {
     for (Claim claim = queues.get(released.lockId);
         claim != null && (released.exclusive || claim.exclusive);
         claim = claim.next) {
-      Request other = claim.request;
-      if (other.state == State.BLOCKED
-          && claim.equals(other.queuedClaims.get(other.blockedIndex))) {
-        addCandidate(other);
+      claim.request.hasOutlastedCommit |= released.request.loggedTid != 0;
+      if (claim.isBlocking()) {
+        addCandidate(claim.request);
       }
     }
   }
@@ -316,19 +375,27 @@ public final class LockTable {
     Claim own = request.queuedClaims.get(claimIndex);
     if (lastBlocker != null
         && lastBlocker.lockId == own.lockId
+        && !request.passes(lastBlocker.request)
         && (own.exclusive || lastBlocker.exclusive)
         && lastBlocker.request.precedes(request, own.exclusive)) {
       return lastBlocker.request;
     }
+    Request passedCommit = null;
+    boolean hasStarvingWaiter = false;
     for (Claim claim = queues.get(own.lockId);
         claim != null && (own.exclusive || claim.exclusive);
         claim = claim.next) {
-      if (claim.request.precedes(request, own.exclusive)) {
+      Request other = claim.request;
+      if (request.passes(other)) {
+        passedCommit = other;
+      } else if (other.precedes(request, own.exclusive)) {
         lastBlocker = claim;
-        return claim.request;
+        return other;
+      } else {
+        hasStarvingWaiter |= other.hasOutlastedCommit && other.ticket < request.ticket;
       }
     }
-    return null;
+    return hasStarvingWaiter ? passedCommit : null;
   }
 
   private boolean areRangesGrantable(Request request) {

@@ -108,6 +108,16 @@ public final class ReservationQueue<R> {
             .toList();
   }
 
+  /** Returns whether an admitted reservation has the exclusive lock {@code lockId}. */
+  public boolean isReserved(long lockId) {
+    return admittedById.containsKey(lockId);
+  }
+
+  /** Returns the lock at which a reservation queues that is not admitted. */
+  public long getAwaitedId(R reservation) {
+    return Objects.requireNonNull(entries.get(reservation)).awaitedId;
+  }
+
   public boolean hasWaiters() {
     return !waitersById.isEmpty();
   }

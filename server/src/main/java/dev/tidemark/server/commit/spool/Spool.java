@@ -60,6 +60,7 @@ public final class Spool {
   private final SharedLimit fileCount = new SharedLimit();
   private final Set<FileBuffer> unclosedFiles = new LinkedHashSet<>();
   private final Executor diskExecutor;
+  private final WaiterBudget waiterBudget;
   private long heapBufferBytes;
   private int smallFileCount;
   private long unwrittenBytes;
@@ -77,6 +78,8 @@ public final class Spool {
     this.directory = directory;
     this.heapCapacityBytes = heapCapacityBytes;
     this.maxFileCount = Math.clamp(heapCapacityBytes / 4 / HEAP_BYTES_PER_FILE, 64, MAX_FILE_COUNT);
+    // Below the use from which countCongestedOwners reports congestion.
+    this.waiterBudget = new WaiterBudget(heapCapacityBytes / 8 * 3);
     this.freeDiskBytes = freeDiskBytes;
     this.minFreeDiskBytes = minFreeDiskBytes;
   }
@@ -97,6 +100,10 @@ public final class Spool {
         heapBytes.getUsedAmount() >= heapCapacityBytes / 16 * 7
             && smallFileCount >= MIN_CONGESTED_FILE_COUNT;
     return isCongested ? heapBytes.getOwnerCount() : 0;
+  }
+
+  public WaiterBudget getWaiterBudget() {
+    return waiterBudget;
   }
 
   /** Returns the largest charge that the heap's part takes. */

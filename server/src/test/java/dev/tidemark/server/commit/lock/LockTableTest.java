@@ -2,6 +2,7 @@ package dev.tidemark.server.commit.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +25,36 @@ class LockTableTest {
     private static boolean intersect(long[] first, long[] second) {
       return Arrays.stream(first).anyMatch(oid -> Arrays.binarySearch(second, oid) >= 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingVoteIsPassedByOneReservationAtMost(boolean isShared) {
+    LockTable table = new LockTable();
+    List<String> grants = new ArrayList<>();
+    long[] oids = {1};
+    LockSet exclusive = new LockSet(oids, new long[0], List.of());
+    LockSet waiterLocks = isShared ? new LockSet(new long[0], oids, List.of()) : exclusive;
+    BiFunction<String, LockSet, LockTable.Request> createRequest =
+        (name, locks) ->
+            new LockTable.Request(locks, name.startsWith("R"), () -> grants.add(name), () -> {});
+    LockTable.Request firstVote = createRequest.apply("V1", exclusive);
+    LockTable.Request reservation = createRequest.apply("R2", exclusive);
+    LockTable.Request secondVote = createRequest.apply("V2", exclusive);
+    table.acquire(firstVote);
+    table.acquire(createRequest.apply("waiter", waiterLocks));
+    table.acquire(reservation);
+
+    table.markLogged(firstVote, 10);
+    table.replace(reservation, secondVote);
+    table.acquire(createRequest.apply("R3", exclusive));
+    assertThat(grants).containsExactly("V1", "R2");
+    table.release(firstVote);
+    table.markLogged(secondVote, 11);
+    assertThat(grants).containsExactly("V1", "R2", "V2");
+    table.release(secondVote);
+
+    assertThat(grants).containsExactly("V1", "R2", "V2", "waiter");
   }
 
   @ParameterizedTest
