@@ -29,6 +29,12 @@ record IndexMergePlan(long firstMergedFileId, Set<IndexPage> renewedPages) {
   /** Above this many files, images are renewed even if little of the files is obsolete. */
   private static final int TARGET_FILE_COUNT = 128;
 
+  /**
+   * Renewals write the changes times the ratio of the images to the obsolete entries. So a small
+   * index keeps more of those, up to a size that a start reads in about 0.1 s.
+   */
+  private static final long CHEAP_OBSOLETE_BYTES = 128 << 20;
+
   /** The cost of merging a sparse page, in bytes of a dense one. */
   private static final long MIN_IMAGE_COST_BYTES = 64 << 10;
 
@@ -54,7 +60,10 @@ record IndexMergePlan(long firstMergedFileId, Set<IndexPage> renewedPages) {
       return new IndexMergePlan(firstMergedFileId, Set.of());
     }
     long storedBytes = sizesByFileId.values().stream().mapToLong(Long::longValue).sum();
-    boolean renews = storedBytes > imageBytes * 3 / 2 || sizesByFileId.size() > TARGET_FILE_COUNT;
+    long maxObsoleteBytes =
+        Math.max(imageBytes / 2, Math.min(2 * imageBytes, CHEAP_OBSOLETE_BYTES));
+    boolean renews =
+        storedBytes > imageBytes + maxObsoleteBytes || sizesByFileId.size() > TARGET_FILE_COUNT;
     return new IndexMergePlan(
         firstSmallFileId, selectOldestPages(deltas, renews ? 2 * newerBytes : 0));
   }

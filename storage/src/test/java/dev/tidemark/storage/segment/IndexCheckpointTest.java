@@ -62,6 +62,25 @@ final class IndexCheckpointTest {
   }
 
   @Test
+  void aSmallIndexUnderManyChangesRenewsFewerBytesThanChange() throws IOException {
+    int oidCount = 4 * IndexPage.SLOT_COUNT;
+    IntStream.range(0, oidCount).forEach(oid -> index.putEntry(oid, 1, 0));
+    writeCheckpoint();
+    long writtenBytes = 0;
+    long changeCount = 0;
+    for (int round = 0; round < 200; round++) {
+      random.ints(20_000, 0, oidCount).forEach(oid -> index.putEntry(oid, 2, oid));
+      changeCount += index.getUnsavedUpdateCount();
+      writeCheckpoint();
+      writtenBytes += files.getSizesByFileId().lastEntry().getValue();
+      assertThat(files.getSizeBytes()).isLessThan(5L * oidCount * IndexPage.ENTRY_BYTES);
+    }
+
+    // A change itself takes 24 bytes.
+    assertThat(writtenBytes / changeCount).isLessThan(48);
+  }
+
+  @Test
   void chainsSurviveResizesMergesAndRenewalsInProportionalMemory() throws IOException {
     Map<Long, Integer> segmentIdsByOid = new HashMap<>();
     for (int targetCount : new int[] {100, 3000, 70_000, 2000, 10, 500, 0}) {
