@@ -6,9 +6,13 @@
 - **Cause:** `TransactionAspectSupport` keeps that exception in a local variable across the manager's attempts. `RepeatableInvocations`
   corrects this, but wrapped only the advisor of `@EnableTransactionManagement`.
 - **Fix, in part:** It wraps a `TransactionInterceptor` in every advisor bean whose advice can be replaced.
-- **Remains:** AspectJ weaving, `TransactionAttributeSourceAdvisor` and proxies outside the context. The manual names the rollback rule
+- **Where it cannot be replaced,** under AspectJ weaving and `TransactionAttributeSourceAdvisor`, the starter wraps the source of the rules.
+  Spring asks `rollbackOn` before it keeps an exception, so `ObservedRules` knows of it, and rolls back a later attempt that returns normally.
+  Attempts that all throw, or all return, are retried as before. The test calls Spring as the aspect does, without a weaver.
+- **Remains:** Proxies outside the context. The manual names the rollback rule
   that excludes the fault there. A returned failed `Future` rolls back without Spring's `MethodRollbackEvent`; the outcome is right.
 - **Rejected, without a prototype:** The manager sees only that the callback returned null, as every `void` method does, so refusing such
   retries would end them for all those methods. Clearing Spring's variable needs reflection on a lambda's captured fields.
 - **Cost:** None for the default configuration.
-- **Test:** `TidemarkAutoConfigurationTest.anApplicationsOwnAdvisorThrowsNoExceptionOfAnEarlierAttempt`.
+- **Test:** `TidemarkAutoConfigurationTest.anApplicationsOwnAdvisorThrowsNoExceptionOfAnEarlierAttempt` and
+  `anInterceptorThatCannotBeWrappedThrowsOnlyTheExceptionOfTheSavedAttempt`.

@@ -8,17 +8,20 @@ import java.util.Set;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.support.AbstractBeanFactoryPointcutAdvisor;
 import org.springframework.aop.support.AbstractGenericPointcutAdvisor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.PriorityOrdered;
+import org.springframework.transaction.interceptor.TransactionAspectSupport;
 import org.springframework.transaction.interceptor.TransactionInterceptor;
 
 /**
  * Lets Spring's transaction interceptor run a method more than once. By itself, a second attempt
  * would skip the advice inside the transaction's, such as validation, and would end with a checked
- * exception that only an earlier attempt threw.
+ * exception that only an earlier attempt threw. Where the interceptor cannot be wrapped, as under
+ * AspectJ weaving, {@link ObservedRules} refuses that outcome.
  */
 final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered {
   private static final class Invocation implements MethodInvocation {
@@ -87,6 +90,12 @@ final class RepeatableInvocations implements BeanPostProcessor, PriorityOrdered 
     } else if (bean instanceof AbstractGenericPointcutAdvisor advisor
         && advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
       advisor.setAdvice(wrapInterceptor(interceptor));
+    } else if (bean instanceof Advisor advisor
+        && advisor.getAdvice() instanceof TransactionInterceptor interceptor) {
+      ObservedRules.observeRules(interceptor);
+    } else if (bean instanceof TransactionAspectSupport aspect
+        && !(bean instanceof TransactionInterceptor)) {
+      ObservedRules.observeRules(aspect);
     }
     return bean;
   }

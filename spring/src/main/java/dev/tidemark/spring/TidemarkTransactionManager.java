@@ -172,7 +172,7 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
       TransactionStatus status, TransactionDefinition definition, TransactionCallback<T> callback) {
     T result;
     try {
-      result = callback.doInTransaction(status);
+      result = runAttempt(status, definition, callback);
       if (requiresRollback(result, definition)) {
         status.setRollbackOnly();
       }
@@ -193,6 +193,14 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
           : failure;
     }
     return result;
+  }
+
+  private static <T extends @Nullable Object> T runAttempt(
+      TransactionStatus status, TransactionDefinition definition, TransactionCallback<T> callback) {
+    if (!(definition instanceof ObservedRules rules)) {
+      return callback.doInTransaction(status);
+    }
+    return rules.runAttempt(() -> callback.doInTransaction(status));
   }
 
   /**

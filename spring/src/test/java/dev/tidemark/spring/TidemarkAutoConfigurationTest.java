@@ -22,9 +22,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
@@ -36,6 +39,7 @@ import org.springframework.boot.health.contributor.Status;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.dao.ConcurrencyFailureException;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.NestedTransactionNotSupportedException;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -48,6 +52,8 @@ import org.springframework.transaction.annotation.Isolation;
 import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.interceptor.MatchAlwaysTransactionAttributeSource;
+import org.springframework.transaction.interceptor.TransactionAspectSupport;
+import org.springframework.transaction.interceptor.TransactionAttributeSourceAdvisor;
 import org.springframework.transaction.interceptor.TransactionInterceptor;
 import org.springframework.transaction.support.SimpleTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -228,6 +234,59 @@ class TidemarkAutoConfigurationTest {
               }
             });
     assertThat(readCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInterceptorThatCannotBeWrappedThrowsOnlyTheExceptionOfTheSavedAttempt(boolean isAspect)
+      throws Exception {
+    Scopes proxy = createProxyWithFixedInterceptor(isAspect);
+    server.injectConflict();
+    assertThatThrownBy(
+            () ->
+                proxy.runRequired(
+                    () -> {
+                      recordOutcome();
+                      increment();
+                      if (outcomes.isEmpty()) {
+                        throw new IOException();
+                      }
+                    }))
+        .isInstanceOf(ConcurrencyFailureException.class);
+    assertThat(readCount()).isZero();
+
+    server.injectConflict();
+    assertThatThrownBy(() -> proxy.runRequired(() -> incrementAndThrow(new IOException())))
+        .isInstanceOf(IOException.class);
+    assertThat(readCount()).isEqualTo(1);
+
+    server.injectConflict();
+    proxy.runRequired(this::increment);
+    assertThat(readCount()).isEqualTo(2);
+  }
+
+  /** Calls Spring as the aspect of {@code spring-aspects} does. */
+  private static final class WovenAspect extends TransactionAspectSupport {
+    Object invoke(MethodInvocation invocation) throws Throwable {
+      return invokeWithinTransaction(invocation.getMethod(), Scopes.class, invocation::proceed);
+    }
+  }
+
+  private Scopes createProxyWithFixedInterceptor(boolean isAspect) {
+    TransactionAspectSupport support = isAspect ? new WovenAspect() : new TransactionInterceptor();
+    support.setTransactionManager(context.getBean(TidemarkTransactionManager.class));
+    support.setTransactionAttributeSource(new MatchAlwaysTransactionAttributeSource());
+    ProxyFactory factory = new ProxyFactory(new Scopes());
+    Object bean = support;
+    if (support instanceof WovenAspect aspect) {
+      factory.addAdvice((MethodInterceptor) aspect::invoke);
+    } else {
+      Advisor advisor = new TransactionAttributeSourceAdvisor((TransactionInterceptor) support);
+      factory.addAdvisor(advisor);
+      bean = advisor;
+    }
+    context.getAutowireCapableBeanFactory().initializeBean(bean, "transactions");
+    return (Scopes) factory.getProxy();
   }
 
   @Test
