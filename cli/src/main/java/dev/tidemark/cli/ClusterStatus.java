@@ -42,10 +42,13 @@ record ClusterStatus(
     List<Server> servers,
     List<String> criticalSites,
     List<Client> clients) {
+  private static final String REFUSED_ROLE = "refused";
+
   /**
    * One server's row.
    *
-   * @param role primary, standby, replica, removed or unreachable
+   * @param role primary, standby, replica, removed, unreachable, or refused if it denies this
+   *     command access
    * @param memberId null for an unreachable address that no member has
    * @param lagEntries how many log entries it has applied fewer than the most advanced server
    * @param lag the primary's last measurement, if it takes any
@@ -180,6 +183,28 @@ record ClusterStatus(
     return List.copyOf(voterIdsBySite.keySet());
   }
 
+  /**
+   * Returns the error of a member that denies this command access, or null. Such a member is
+   * running, and may be the primary.
+   */
+  @Nullable String findRefusal() {
+    return servers.stream()
+        .filter(server -> server.role().equals(REFUSED_ROLE) && server.memberId() != null)
+        .flatMap(server -> Stream.ofNullable(server.error()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the error of a status without a {@link #primary}. */
+  CommandException createMissingPrimaryError() {
+    String refusal = findRefusal();
+    return refusal == null
+        ? new CommandException(ExitCode.UNAVAILABLE, describeMissingPrimary())
+        : new CommandException(
+            ExitCode.PERMISSION_DENIED,
+            "The primary is unknown, because a running member refuses this command: " + refusal);
+  }
+
   /** Says which voters the cluster waits for, and the safest remedy. */
   String describeMissingPrimary() {
     List<ServerStatus> statuses =
@@ -227,7 +252,7 @@ record ClusterStatus(
       MemberLag lag = lagsByMemberId.get(memberId);
       return new Server(
           answer.address(),
-          "unreachable",
+          Objects.requireNonNull(answer.failure()).isAccessRefused() ? REFUSED_ROLE : "unreachable",
           memberId,
           lag == null ? "" : lag.site(),
           0,

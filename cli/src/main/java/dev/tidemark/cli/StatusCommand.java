@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import dev.tidemark.base.Units;
 import dev.tidemark.operations.Cluster;
 import dev.tidemark.protocol.Tids;
-import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -83,7 +82,7 @@ final class StatusCommand implements Callable<Integer> {
       output.printResult(status, () -> formatStatus(status));
     }
     if (status.primary() == null) {
-      throw new CommandException(ExitCode.UNAVAILABLE, status.describeMissingPrimary());
+      throw status.createMissingPrimaryError();
     }
     if (conflicts) {
       try (ControlClient primary = connection.connect(status.primary());
@@ -105,10 +104,7 @@ final class StatusCommand implements Callable<Integer> {
     List<String> sections = new ArrayList<>();
     sections.add(
         "%s; last transaction %s; format level %s"
-            .formatted(
-                status.healthy() ? "Healthy" : "Degraded",
-                formatTid(status.lastTid()),
-                status.formatLevel()));
+            .formatted(describeHealth(status), formatTid(status.lastTid()), status.formatLevel()));
     sections.add(formatServers(status.servers()));
     if (status.servers().stream()
         .anyMatch(server -> !server.site().isEmpty() || server.lag() != null)) {
@@ -144,6 +140,13 @@ final class StatusCommand implements Callable<Integer> {
       sections.add(formatClients(status.clients()));
     }
     return String.join("\n\n", sections);
+  }
+
+  private static String describeHealth(ClusterStatus status) {
+    if (status.healthy()) {
+      return "Healthy";
+    }
+    return status.findRefusal() == null ? "Degraded" : "Unknown health";
   }
 
   private static String formatServers(List<ClusterStatus.Server> servers) {

@@ -2,9 +2,12 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.replication.Member;
+import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.Json;
 import dev.tidemark.server.status.ServerStatus;
+import dev.tidemark.transport.control.ControlException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,12 +83,29 @@ class ClusterStatusTest {
         .isEqualTo("The cluster has no primary");
   }
 
+  @Test
+  void memberThatRefusesTheCommandIsNotReportedAsLost() {
+    ClusterStatus refused = summarizeVoters(1, ErrorCode.PERMISSION_DENIED, "", "", "");
+    assertThat(refused.createMissingPrimaryError())
+        .hasFieldOrPropertyWithValue("exitCode", ExitCode.PERMISSION_DENIED)
+        .hasMessageContaining("the reason")
+        .hasMessageNotContainingAny("no primary", "member recover");
+    assertThat(summarizeVoters(1, "", "", "").createMissingPrimaryError())
+        .hasFieldOrPropertyWithValue("exitCode", ExitCode.UNAVAILABLE)
+        .hasMessageContaining("member recover");
+  }
+
   private static List<String> findCriticalSites(String... sites) {
     return summarizeVoters(sites.length, sites).criticalSites();
   }
 
-  /** The first {@code runningCount} voters answer, and are unverified. */
   private static ClusterStatus summarizeVoters(int runningCount, String... sites) {
+    return summarizeVoters(runningCount, ErrorCode.UNAVAILABLE, sites);
+  }
+
+  /** The first {@code runningCount} voters answer, and are unverified. */
+  private static ClusterStatus summarizeVoters(
+      int runningCount, ErrorCode failureCode, String... sites) {
     List<Member> members =
         IntStream.range(0, sites.length)
             .mapToObj(id -> new Member(id, id + ":1", id + ":2", true))
@@ -104,6 +124,10 @@ class ClusterStatusTest {
               List.of());
       ServerStatus status = Json.decode(Json.encode(fields), ServerStatus.class);
       answers.add(new ClusterStatus.Answer(member.clientAddress(), status, List.of(), null));
+    }
+    for (Member member : members.subList(runningCount, members.size())) {
+      ControlException failure = new ControlException(failureCode, "the reason");
+      answers.add(new ClusterStatus.Answer(member.clientAddress(), null, List.of(), failure));
     }
     return ClusterStatus.summarize(answers);
   }
