@@ -10,6 +10,8 @@
 - **Rejected:** Refreshing the list in each round of rebalancing. A round comes about once a minute, or never with `rebalanceInterval` 0, and a
   replacement of a small store takes seconds.
 - **Cost:** The server builds and compares a list of the members for each pong, twice a second for each client. No bytes while nothing changes.
+- **The same mistake elsewhere:** The control connections of `backup --follow` and the other data commands used only `--servers`. They now also
+  try the server of their client (`BackupServerFaultTest.callReachesAMemberThatOnlyTheClientHasLearnedOf`).
 - **Remains:** A client of 0.4 skips the field. A client that is disconnected throughout the replacement of all its servers cannot learn the new ones.
 - **Tests:** `RebalanceTest.clientConnectsToAMemberThatOnlyAPongHasNamed`, `clientAcceptsTheMembersOfAServerThatWasRemoved`, and
   `ServerCoreTest.onlyTheFirstPongAfterAMembershipChangeNamesTheMembers`.

@@ -33,7 +33,7 @@ public final class Cluster implements AutoCloseable {
 
   private final ConnectionOptions options;
   private final TidemarkClient client;
-  private volatile int preferredIndex;
+  private volatile String preferredAddress;
 
   public Cluster(ConnectionOptions options, String commandName) {
     this.options = options;
@@ -43,10 +43,11 @@ public final class Cluster implements AutoCloseable {
             .inMemoryCache()
             .cacheSizeBytes(CACHE_BYTES)
             .connect();
-    if (!options.getSite().isEmpty()) {
-      preferredIndex =
-          Math.max(0, options.getServers().indexOf(client.getStatistics().serverAddress()));
-    }
+    String attachedAddress = client.getStatistics().serverAddress();
+    preferredAddress =
+        !options.getSite().isEmpty() && options.getServers().contains(attachedAddress)
+            ? attachedAddress
+            : options.getServers().getFirst();
   }
 
   /** Returns a builder with the addresses, certificates and timeout of {@code options}. */
@@ -69,6 +70,18 @@ public final class Cluster implements AutoCloseable {
     return options.connect(address, client.getClusterIdentity().clusterId());
   }
 
+  /**
+   * Returns the given addresses, and those in use. The client learns of new members, so its server
+   * remains once all given ones have been replaced.
+   */
+  public List<String> listAddresses() {
+    Set<String> addresses = new LinkedHashSet<>(options.getServers());
+    addresses.add(preferredAddress);
+    addresses.add(client.getStatistics().serverAddress());
+    addresses.remove("");
+    return List.copyOf(addresses);
+  }
+
   /** Opens a channel to the server at {@code address}. */
   public ServerChannel openChannel(String address) {
     return new ServerChannel(() -> connect(address), options.getTimeout());
@@ -79,7 +92,7 @@ public final class Cluster implements AutoCloseable {
     return new ServerChannel(
         () -> {
           var _ = locate(null, client.getLastTid());
-          return connect(options.getServers().get(preferredIndex));
+          return connect(preferredAddress);
         },
         options.getTimeout());
   }
@@ -112,15 +125,16 @@ public final class Cluster implements AutoCloseable {
    * reports history that has expired: a server that returns would discard it too.
    */
   public <T> T callAnyServer(Function<ControlClient, T> call) {
-    List<String> addresses = options.getServers();
-    int firstIndex = preferredIndex;
+    String firstAddress = preferredAddress;
+    List<String> addresses = listAddresses();
+    int firstIndex = Math.max(0, addresses.indexOf(firstAddress));
     ErrorCode code = null;
     Set<String> reasons = new LinkedHashSet<>();
     for (int offset = 0; offset < addresses.size(); offset++) {
       int index = (firstIndex + offset) % addresses.size();
       try (ControlClient server = connect(addresses.get(index))) {
         T result = call.apply(server);
-        preferredIndex = index;
+        preferredAddress = addresses.get(index);
         return result;
       } catch (ControlException failure) {
         if (CLUSTER_WIDE_CODES.contains(failure.getCode())) {

@@ -80,10 +80,14 @@ public final class BackupCommand implements Callable<Integer> {
     Schedule schedule = new Schedule(baseInterval, retention);
     try (Repository repository = repositoryOptions.openRepository(location);
         Cluster cluster = new Cluster(connection, "backup");
-        ManifestWriter manifestWriter = new ManifestWriter(repository);
-        BackupWriter writer =
-            new BackupWriter(cluster, connection.getServers(), manifestWriter, schedule)) {
-      writer.prepareBackup(/* readsAllFiles= */ verify || !follow);
+        ManifestWriter manifestWriter = runStartupStep(() -> new ManifestWriter(repository));
+        BackupWriter writer = new BackupWriter(cluster, manifestWriter, schedule)) {
+      var _ =
+          runStartupStep(
+              () -> {
+                writer.prepareBackup(/* readsAllFiles= */ verify || !follow);
+                return writer;
+              });
       if (follow) {
         writer.followCluster(manifest -> printResult(cluster, repository, manifest));
       } else {
@@ -91,6 +95,23 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     return ExitCode.SUCCESS.getCode();
+  }
+
+  private interface StartupStep<T> {
+    T run() throws IOException, InterruptedException;
+  }
+
+  /** With {@code --follow}, repeats {@code step} until an outage has ended. */
+  private <T> T runStartupStep(StartupStep<T> step) throws IOException, InterruptedException {
+    while (follow) {
+      try {
+        return step.run();
+      } catch (RuntimeException failure) {
+        BackupWriter.reportOutage(failure);
+      }
+      Thread.sleep(BackupWriter.FOLLOW_INTERVAL);
+    }
+    return step.run();
   }
 
   private void printResult(Cluster cluster, Repository repository, BackupManifest manifest) {

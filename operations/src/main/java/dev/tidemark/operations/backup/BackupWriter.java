@@ -63,13 +63,13 @@ final class BackupWriter implements AutoCloseable {
   /** A base that waits for the increments to reach it. */
   private @Nullable CopiedBase copiedBase;
 
-  BackupWriter(Cluster cluster, List<String> addresses, ManifestWriter writer, Schedule schedule) {
+  BackupWriter(Cluster cluster, ManifestWriter writer, Schedule schedule) {
     this.cluster = cluster;
     this.writer = writer;
     this.schedule = schedule;
     increments = new IncrementWriter(cluster, writer, IncrementWriter.MAX_INCREMENT_BYTES);
     checker = new BackupChecker(writer);
-    reporter = new SuccessReporter(cluster, addresses);
+    reporter = new SuccessReporter(cluster);
   }
 
   /**
@@ -252,15 +252,20 @@ final class BackupWriter implements AutoCloseable {
     try {
       step.run();
     } catch (RuntimeException failure) {
-      if (!isTransient(failure)) {
-        throw failure;
-      }
-      System.err.println(
-          "Waiting for the %s: %s"
-              .formatted(
-                  failure instanceof CommandException ? "object store" : "cluster",
-                  Text.escape(String.valueOf(failure.getMessage()))));
+      reportOutage(failure);
     }
+  }
+
+  /** Prints {@code failure} if it is transient, and otherwise throws it. */
+  static void reportOutage(RuntimeException failure) {
+    if (!isTransient(failure)) {
+      throw failure;
+    }
+    System.err.println(
+        "Waiting for the %s: %s"
+            .formatted(
+                failure instanceof CommandException ? "object store" : "cluster",
+                Text.escape(String.valueOf(failure.getMessage()))));
   }
 
   static boolean isTransient(RuntimeException failure) {

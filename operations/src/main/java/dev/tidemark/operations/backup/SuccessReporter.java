@@ -6,7 +6,6 @@ import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,12 +18,10 @@ final class SuccessReporter implements AutoCloseable {
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
 
   private final Cluster cluster;
-  private final List<String> addresses;
   private final Map<String, Thread> threadsByAddress = new HashMap<>();
   private long lastReportNanos = System.nanoTime() - MIN_INTERVAL.toNanos();
 
-  SuccessReporter(Cluster cluster, List<String> addresses) {
-    this.addresses = addresses;
+  SuccessReporter(Cluster cluster) {
     this.cluster = cluster;
   }
 
@@ -34,7 +31,7 @@ final class SuccessReporter implements AutoCloseable {
       return;
     }
     lastReportNanos = System.nanoTime();
-    for (String address : addresses) {
+    for (String address : cluster.listAddresses()) {
       threadsByAddress.compute(
           address,
           (_, previous) ->

@@ -111,7 +111,7 @@ final class BackupFixture implements AutoCloseable {
     try (Cluster cluster = new Cluster(options, "backup");
         Repository repository = new Repository(storage, null);
         ManifestWriter manifestWriter = new ManifestWriter(repository);
-        BackupWriter writer = new BackupWriter(cluster, List.of(), manifestWriter, schedule)) {
+        BackupWriter writer = new BackupWriter(cluster, manifestWriter, schedule)) {
       writer.prepareBackup(readsAllFiles);
       action.runStep(writer);
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.operations.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.operations.backup.FaultyObjectStore.Interceptor;
 import dev.tidemark.operations.backup.FaultyObjectStore.Reply;
@@ -11,11 +12,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +93,35 @@ class S3FaultTest {
     fixture.assertRestores(tid);
 
     assertThat(failedKinds).anyMatch(kind -> kind.startsWith("PUT backup/restore-"));
+  }
+
+  @Test
+  void followWaitsForAnObjectStoreThatIsUnavailableAtItsStart() throws InterruptedException {
+    long tid = fixture.storeText("before the start");
+    store.interceptor = (_, _) -> Reply.createError(503, "SlowDown");
+    fixture.runBackup("--s3-timeout=500ms").assertFailure(ExitCode.UNAVAILABLE);
+
+    // The store recovers only after a request's retries have timed out.
+    AtomicReference<Instant> outageEnd = new AtomicReference<>();
+    store.interceptor =
+        (_, execution) -> {
+          outageEnd.compareAndSet(null, Instant.now().plusSeconds(3));
+          return Instant.now().isBefore(outageEnd.get())
+              ? Reply.createError(503, "SlowDown")
+              : execution.get();
+        };
+    Thread follower =
+        Thread.ofPlatform().start(() -> fixture.runBackup("--follow", "--s3-timeout=500ms"));
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> !follower.isAlive() || fixture.runRestore("--to=" + tid).exitCode() == 0);
+      assertThat(follower.isAlive()).isTrue();
+      fixture.assertRestoredState(tid);
+    } finally {
+      follower.interrupt();
+      follower.join();
+    }
   }
 
   @Test

@@ -156,6 +156,23 @@ class BackupServerFaultTest {
     }
   }
 
+  @Test
+  void callReachesAMemberThatOnlyTheClientHasLearnedOf() {
+    try (LocalCluster servers = TestCluster.configure(directory).serverCount(5).create().start()) {
+      String addresses = servers.getClientAddress(0) + "," + servers.getClientAddress(1);
+      ConnectionOptions options = new ConnectionOptions();
+      Commands.createCommandLine(options).parseArgs("--servers", addresses, "--timeout=1m");
+      try (Cluster cluster = new Cluster(options, "test")) {
+        assertThat(cluster.callAnyServer(createCall())).isZero();
+        servers.stopServer(0);
+        servers.stopServer(1);
+        cluster.pinLatest().close();
+
+        assertThat(cluster.callAnyServer(createCall())).isGreaterThan(1);
+      }
+    }
+  }
+
   /** Returns a call that fails once with each code, and then returns the server's member ID. */
   private static Function<ControlClient, Integer> createCall(ErrorCode... codes) {
     Queue<ErrorCode> remainingCodes = new ArrayDeque<>(List.of(codes));
