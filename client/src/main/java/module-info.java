@@ -3,6 +3,7 @@
 module dev.tidemark.client {
   requires transitive dev.tidemark.tree;
   requires dev.tidemark.transport;
+  requires jdk.management;
   requires static micrometer.core;
 
   exports dev.tidemark.client;

@@ -16,8 +16,8 @@ public final class UnavailableException extends TidemarkException {
   }
 
   /**
-   * Returns about how long to wait before a retry. It is above zero only if the cluster is
-   * overloaded, which earlier retries would prolong.
+   * Returns about how long to wait before a retry. It is above zero only if the cluster or the
+   * client is overloaded, which earlier retries would prolong.
    */
   public Duration getRetryAfter() {
     return retryAfter;

@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.base.concurrent.ParallelLoop;
+import dev.tidemark.client.internal.CallerProgress;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -51,6 +52,8 @@ record BatchWorkers(int threadCount) {
         .forEachIndex(
             threadCount,
             _ -> {
+              // A job waits under overload, also in its transactions that only read.
+              CallerProgress.HAS_LOADED.markReached();
               try {
                 for (B batch; (batch = guardedSource.get()) != null; ) {
                   consumer.accept(batch);

@@ -339,23 +339,31 @@ public final class BlockingClient implements TidemarkClient {
     WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
     snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
     snapshot.setBatch(options.priority() == Priority.BATCH);
-    return addSnapshotWait(new BlockingTransaction(core, snapshot, monitor), snapshot, waitNanos);
+    BlockingTransaction transaction = new BlockingTransaction(core, snapshot, monitor);
+    transaction.requireAdmission(VirtualThreadQueue.findLimiter(), options.priority());
+    return addSnapshotWait(transaction, snapshot, waitNanos);
   }
 
   private BlockingReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
     long waitNanos = measureWait(point);
     Snapshot snapshot = core.openSnapshot(Futures.await(point));
-    return addSnapshotWait(
-        new BlockingReadTransaction(core, snapshot, monitor), snapshot, waitNanos);
+    BlockingReadTransaction transaction = new BlockingReadTransaction(core, snapshot, monitor);
+    transaction.requireAdmission(VirtualThreadQueue.findLimiter(), options.priority());
+    return addSnapshotWait(transaction, snapshot, waitNanos);
   }
 
   /** Waits for {@code point}, and returns the nanoseconds that this took, or 0 if it was known. */
-  private static long measureWait(CompletableFuture<SnapshotPoint> point) {
+  private long measureWait(CompletableFuture<SnapshotPoint> point) {
     if (point.isDone()) {
       return 0;
     }
     long startNanos = System.nanoTime();
-    var _ = Futures.await(point);
+    core.getLoadQueue().startWait(core.getNanos());
+    try {
+      var _ = Futures.await(point);
+    } finally {
+      core.getLoadQueue().endWait(false, 0);
+    }
     return System.nanoTime() - startNanos;
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectReader;
 import dev.tidemark.client.ObjectVersion;
+import dev.tidemark.client.Priority;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.TransactionStatistics;
 import dev.tidemark.client.WaitListener;
@@ -15,6 +16,7 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.internal.CallScope;
 import dev.tidemark.client.internal.InternalReadTransaction;
+import dev.tidemark.client.session.OverloadLimiter;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Limits;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ class BlockingReadTransaction implements InternalReadTransaction {
   final CallGuard callGuard = new CallGuard();
   private final Snapshot snapshot;
   private @Nullable ReadAhead readAhead;
+  private @Nullable TransactionAdmission admission;
 
   private final TransactionMonitor monitor;
 
@@ -62,6 +66,23 @@ class BlockingReadTransaction implements InternalReadTransaction {
     try (var _ = enterCall()) {
       return snapshot.getStatistics();
     }
+  }
+
+  /** Lets an overloaded client refuse this transaction. */
+  final void requireAdmission(@Nullable OverloadLimiter cpuLimiter, Priority priority) {
+    admission = new TransactionAdmission(this, snapshot, cpuLimiter);
+    snapshot.setReadGate(admission);
+    setAdmissionPriority(priority);
+  }
+
+  final void setAdmissionPriority(Priority priority) {
+    if (admission != null) {
+      admission.setBatch(priority == Priority.BATCH);
+    }
+  }
+
+  boolean holdsReservation() {
+    return false;
   }
 
   /** Leaves the log to the caller, which learns the snapshot. */
@@ -371,6 +392,7 @@ class BlockingReadTransaction implements InternalReadTransaction {
       return Futures.await(reply);
     }
     long startNanos = snapshot.getNanos();
+    core.getLoadQueue().startWait(startNanos);
     try {
       return Futures.await(reply);
     } catch (TidemarkException e) {
@@ -380,7 +402,10 @@ class BlockingReadTransaction implements InternalReadTransaction {
       }
       throw e;
     } finally {
-      recordWait(cause, snapshot.getNanos() - startNanos);
+      long waitNanos = snapshot.getNanos() - startNanos;
+      boolean loaded = cause == WaitListener.Cause.LOAD && reply.state() == Future.State.SUCCESS;
+      core.getLoadQueue().endWait(loaded, waitNanos);
+      recordWait(cause, waitNanos);
     }
   }
 

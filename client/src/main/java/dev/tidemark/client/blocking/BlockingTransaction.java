@@ -248,6 +248,7 @@ public final class BlockingTransaction extends BlockingReadTransaction
   public Transaction setPriority(Priority priority) {
     try (var _ = enterCall()) {
       snapshot.setBatch(priority == Priority.BATCH);
+      setAdmissionPriority(priority);
       return this;
     }
   }
@@ -369,6 +370,11 @@ public final class BlockingTransaction extends BlockingReadTransaction
   public void close() {
     super.close();
     endImplicitReservation(false);
+  }
+
+  @Override
+  boolean holdsReservation() {
+    return snapshot.hasReservation() || (plainAttempt != null && plainAttempt.hasReservation());
   }
 
   private void endImplicitReservation(boolean consumed) {

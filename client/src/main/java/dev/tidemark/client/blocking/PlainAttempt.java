@@ -104,6 +104,10 @@ final class PlainAttempt {
     }
   }
 
+  boolean hasReservation() {
+    return reservation != null;
+  }
+
   /** See {@code InternalTransaction.markAsRemoteAttempt}. */
   void markAsRemote(long remoteSnapshotTid) {
     isRemote = true;

@@ -34,6 +34,7 @@ public final class StaticInitializers {
       client.blocking.TransactionMonitor
       client.blocking.TransactionRunner
       client.blocking.UndoWriter
+      client.blocking.VirtualThreadQueue
       client.cache.BackgroundQueue
       client.cache.BackgroundSync
       client.cache.CacheSlot
@@ -45,6 +46,7 @@ public final class StaticInitializers {
       client.cache.SlotMemory
       client.commit.CommitOperation$Repetition
       client.core.RetryBudget
+      client.internal.CallerProgress
       client.internal.ProtectedRestorer
       client.read.ByteLimit
       client.session.ClusterBinding
@@ -57,6 +59,7 @@ public final class StaticInitializers {
       client.session.LockWaits
       client.session.MessageDispatcher
       client.session.Operation
+      client.session.OverloadLimiter
       client.session.Preloader
       client.session.ReadReporter
       client.session.Rebalancer

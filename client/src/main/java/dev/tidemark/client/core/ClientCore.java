@@ -11,6 +11,7 @@ import dev.tidemark.client.session.Call;
 import dev.tidemark.client.session.Counters;
 import dev.tidemark.client.session.Generation;
 import dev.tidemark.client.session.LinkManager;
+import dev.tidemark.client.session.LoadQueue;
 import dev.tidemark.client.session.OidAllocation;
 import dev.tidemark.client.session.OidPool;
 import dev.tidemark.client.session.Session;
@@ -56,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCore {
   private final Session session;
   private final RetryBudget retryBudget;
+  private final LoadQueue loadQueue;
 
   /**
    * Starts to connect. From now on only {@code scheduler} uses {@code random} and writes to {@code
@@ -72,7 +74,12 @@ public final class ClientCore {
         new Session(
             options, scheduler, connector, random, cache, observer, LoadOperation::createPreload);
     retryBudget = new RetryBudget(session.counters.commits::sum, session::getNanos);
+    loadQueue = new LoadQueue(session.getNanos());
     session.execute(session::start);
+  }
+
+  public LoadQueue getLoadQueue() {
+    return loadQueue;
   }
 
   /** Chooses the watermark as a snapshot, as soon as the client holds a lease. */

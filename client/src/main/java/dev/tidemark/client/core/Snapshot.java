@@ -65,6 +65,7 @@ public sealed class Snapshot permits WritableSnapshot {
   private final ReadSample reads = new ReadSample();
   private @Nullable FetchedVersions fetched;
   private @Nullable FetchedPages fetchedPages;
+  private @Nullable ReadGate gate;
   private boolean cacheAdmission = true;
   private boolean recordingReads = true;
   private boolean uncachedMapQueried;
@@ -118,6 +119,10 @@ public sealed class Snapshot permits WritableSnapshot {
     cacheAdmission = enabled;
   }
 
+  public final void setReadGate(ReadGate newGate) {
+    gate = newGate;
+  }
+
   /** Sets whether later loads count as reads, which a serializable transaction checks. */
   public final void setReadRecording(boolean enabled) {
     recordingReads = enabled;
@@ -140,6 +145,7 @@ public sealed class Snapshot permits WritableSnapshot {
    */
   public final long findCachedStartTid(long oid) {
     Limits.checkOid(oid);
+    admitRead();
     if (!isServing()) {
       return MISS;
     }
@@ -161,6 +167,7 @@ public sealed class Snapshot permits WritableSnapshot {
   /** Pins the cached version. Returns null for a miss or an own write, and without a lease. */
   public final @Nullable PinnedVersion pinCached(long oid) {
     Limits.checkOid(oid);
+    admitRead();
     PinnedVersion pinned =
         isServing() && findOwnWrite(oid) == null ? session.cache.pin(oid, point.tid()) : null;
     if (pinned != null) {
@@ -201,6 +208,7 @@ public sealed class Snapshot permits WritableSnapshot {
 
   @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
   private CompletableFuture<Version[]> load(long[] oids, boolean lookUp, ByteLimit limit) {
+    admitRead();
     boolean serving = isServing();
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
@@ -224,9 +232,9 @@ public sealed class Snapshot permits WritableSnapshot {
           ? CompletableFuture.completedFuture(versions)
           : session.submit(new SnapshotChoice(session, 0)).thenApply(_ -> versions);
     }
+    startRoundTrip();
     session.counters.misses.add(missCount);
     counters.missCount += missCount;
-    counters.roundTripCount++;
     CompletableFuture<Version[]> loaded =
         session.submit(
             new LoadOperation(session, point, oids, versions, cacheAdmission)
@@ -324,8 +332,21 @@ public sealed class Snapshot permits WritableSnapshot {
   private CompletableFuture<Fetched> fetch(
       long[] oids, int referenceDepth, List<MapRead> reads, boolean isAdmitted) {
     Fetch request = new Fetch(point.tid(), oids, referenceDepth, MapRead.encodeAll(reads));
-    counters.roundTripCount++;
+    startRoundTrip();
     return session.submit(new FetchOperation(session, point, request, isAdmitted));
+  }
+
+  private void admitRead() {
+    if (gate != null && !closed) {
+      gate.admitRead();
+    }
+  }
+
+  private void startRoundTrip() {
+    if (gate != null) {
+      gate.admitRoundTrip();
+    }
+    counters.roundTripCount++;
   }
 
   /** Keeps the versions of {@code reply}, and its pages from {@code firstPageIndex}. */
@@ -382,7 +403,7 @@ public sealed class Snapshot permits WritableSnapshot {
 
   /** Starts to load the uncached {@code oids} into the cache. */
   public final void prefetch(long... oids) {
-    if (!isServing() || !cacheAdmission) {
+    if (!isServing() || !cacheAdmission || (gate != null && gate.expectsRefusal())) {
       return;
     }
     long[] missingOids =
@@ -421,6 +442,9 @@ public sealed class Snapshot permits WritableSnapshot {
     if (!closed) {
       closed = true;
       session.pins.remove(pin);
+      if (gate != null) {
+        gate.onClosed();
+      }
       if (hasWrites()) {
         reads.omitObjects(oid -> findOwnWrite(oid) != null);
       }

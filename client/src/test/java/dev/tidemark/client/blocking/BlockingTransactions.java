@@ -1,9 +1,12 @@
 package dev.tidemark.client.blocking;
 
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.session.OverloadLimiter;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -29,6 +32,11 @@ public final class BlockingTransactions {
             body,
             true,
             ScopedValue.newInstance());
+  }
+
+  /** Replaces the limiter that all virtual threads of the JVM share. */
+  public static void setCpuLimiter(ReadTransaction transaction, OverloadLimiter limiter) {
+    ((BlockingReadTransaction) transaction).requireAdmission(limiter, Priority.NORMAL);
   }
 
   public static void linkUnknownOutcome() {

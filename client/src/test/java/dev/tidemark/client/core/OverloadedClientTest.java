@@ -1,0 +1,172 @@
+package dev.tidemark.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.Isolation;
+import dev.tidemark.client.Priority;
+import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.Transaction;
+import dev.tidemark.client.UnavailableException;
+import dev.tidemark.client.blocking.BlockingClient;
+import dev.tidemark.client.blocking.BlockingTransactions;
+import dev.tidemark.client.blocking.Listeners;
+import dev.tidemark.client.core.ScriptedConnection.Request;
+import dev.tidemark.client.session.LoadQueue;
+import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.Message.Load;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which transactions an overloaded client refuses. */
+class OverloadedClientTest extends ScriptedSession {
+  private BlockingClient client;
+
+  @BeforeEach
+  void createClient() {
+    client = createClient(Priority.NORMAL);
+    cacheVersion(X, 5);
+    scheduler.onPoll =
+        () -> {
+          scheduler.runDueTasks();
+          while (server.hasRequest()) {
+            Request<Message> request = server.expect(Message.class);
+            if (request.message() instanceof Load load) {
+              replyOpen(new Request<>(request.id(), load), load.oids()[0], 5);
+            }
+          }
+        };
+  }
+
+  @Test
+  void firstMissIsRefusedWithoutARequest() throws Exception {
+    overloadQueue(core.getLoadQueue());
+
+    runOnNewThread(
+        () -> {
+          try (ReadTransaction reader = client.beginRead();
+              Transaction writer = client.begin()) {
+            assertThat(reader.load(X)).isNotEmpty();
+            reader.prefetch(Y);
+            assertRefused(() -> reader.load(Y));
+            assertRefused(() -> reader.preload(1, Y));
+            assertRefused(() -> writer.loadAll(X, Y));
+            assertThat(reader.getStatistics().roundTripCount()).isZero();
+          }
+        });
+
+    server.expectNothing();
+  }
+
+  @Test
+  void threadThatHasLoadedBeforeIsNotRefused() throws Exception {
+    runOnNewThread(
+        () -> {
+          loadObject(client, Y);
+          overloadQueue(core.getLoadQueue());
+          loadObject(client, Y + 1);
+        });
+  }
+
+  @Test
+  void threadThatHasOnlyUsedTheCacheIsRefused() throws Exception {
+    runOnNewThread(
+        () -> {
+          loadObject(client, X);
+          overloadQueue(core.getLoadQueue());
+          assertRefused(() -> loadObject(client, Y));
+        });
+  }
+
+  @Test
+  void batchPriorityIsNotRefused() throws Exception {
+    overloadQueue(core.getLoadQueue());
+
+    runOnNewThread(
+        () -> {
+          try (Transaction transaction = client.begin()) {
+            assertThat(transaction.setPriority(Priority.BATCH).load(Y)).isNotEmpty();
+          }
+        });
+    runOnNewThread(() -> loadObject(createClient(Priority.BATCH), Y + 1));
+  }
+
+  @Test
+  void holderOfAReservationIsNotRefused() throws Exception {
+    overloadQueue(core.getLoadQueue());
+
+    runOnNewThread(
+        () -> {
+          WritableSnapshot snapshot = begin();
+          snapshot.setReservationId(1);
+          try (Transaction transaction = BlockingTransactions.wrapSnapshot(core, snapshot)) {
+            BlockingTransactions.setCpuLimiter(transaction, core.getLoadQueue().limiter);
+            assertThat(transaction.load(Y)).isNotEmpty();
+          }
+        });
+  }
+
+  @Test
+  void shortageOfCpusRefusesAlsoACachedRead() throws Exception {
+    LoadQueue cpuQueue = new LoadQueue(scheduler.getNanos());
+    overloadQueue(cpuQueue);
+
+    runOnNewThread(
+        () -> {
+          try (ReadTransaction transaction = client.beginRead()) {
+            BlockingTransactions.setCpuLimiter(transaction, cpuQueue.limiter);
+            assertRefused(() -> transaction.load(X));
+            assertRefused(() -> transaction.getStartTid(X));
+            assertRefused(() -> transaction.loadAll(X));
+          }
+        });
+  }
+
+  /** Lets readers and writers arrive ten times faster than their loads end, for 4 s. */
+  private void overloadQueue(LoadQueue queue) {
+    for (int period = 0; period < 8; period++) {
+      for (int index = 0; index < 100; index++) {
+        boolean readOnly = index % 2 == 0;
+        queue.limiter.admitTransaction(readOnly, false, scheduler.getNanos());
+        queue.startWait(scheduler.getNanos());
+        if (index < 10) {
+          queue.endWait(true, Duration.ofSeconds(1).toNanos());
+          queue.limiter.recordWork(readOnly, 10);
+        }
+      }
+      idle(Duration.ofMillis(500));
+    }
+  }
+
+  private static void assertRefused(Runnable read) {
+    assertThatThrownBy(read::run)
+        .isInstanceOfSatisfying(
+            UnavailableException.class, e -> assertThat(e.getRetryAfter()).isPositive())
+        .hasMessageContaining("The client is overloaded");
+  }
+
+  private static void loadObject(BlockingClient reader, long oid) {
+    try (ReadTransaction transaction = reader.beginRead()) {
+      assertThat(transaction.load(oid)).isNotEmpty();
+    }
+  }
+
+  private static void runOnNewThread(Runnable action)
+      throws ExecutionException, InterruptedException {
+    FutureTask<Boolean> task = new FutureTask<>(action, true);
+    Thread.ofPlatform().start(task);
+    assertThat(task.get()).isTrue();
+  }
+
+  private BlockingClient createClient(Priority priority) {
+    return new BlockingClient(
+        core,
+        new BlockingClient.Options(
+            Isolation.SNAPSHOT, priority, Duration.ofMinutes(10), true, 1 << 20, Duration.ZERO),
+        new Listeners(null, Runnable::run),
+        () -> {});
+  }
+}

@@ -1,0 +1,67 @@
+# Overload control
+
+## The problem
+
+Bug 982 is two collapses.
+
+- **On separate machines** ([time-table.md](time-table.md)), commits peaked at 3,550 a second and fell to 328 at 9x. The standbys were declared degraded and sent their clients to the primary,
+  the primary changed four times without a fault, and the clients stayed unbalanced.
+- **On one machine**, 60 s at 12x left 57% of the peak, and the backlog took 8.6 s to drain. Nothing bounded the running transactions, so the holder of a lock waited behind thousands.
+  A prototype's fixed limit of 512 stopped the decay at 68%. A fair semaphore of 256 with a timeout of 100 ms was worse than no limit: 4,800 commits a second instead of 11,700.
+
+Both reproduce on six CPUs with [`experiments/overload`](../experiments/overload/README.md): three servers of 1 GB, 100,000 objects and 80 or 90 clients. The host was shared, with a load
+average of 30 to 100 on 32 cores, and the capacity of those CPUs varied twofold between runs. **Each row below is one run**, so it shows collapses and no finer differences.
+
+## Health checks
+
+| Rule | What overload did to it | Now |
+|---|---|---|
+| A follower that is late while a majority is not is degraded | The commit index follows the faster follower, so behind a saturated link the slower one is always late. The reference only had to stay below the same threshold, and was timed only with under 16 KiB in flight, which never happens under load | The majority must be prompt: all its messages and its apply within 80 ms. A slow disk counts regardless |
+| A leader with late links hands over on trial | Filling the clients' caches was enough | Lateness does not count while it sends its clients 2 MiB a second. Packet loss still does |
+| A leader with an overdue entry hands over at once | No limit on suspects applied, so the role rotated: 16 times in 20 s in the test | On trial, unless apply has stopped or lags by a lease |
+| A client returns to its preferred server once a minute | 63, 16 and 11 clients after an overload, and 50, 23 and 17 half a minute later | Every 4 s, doubled with each recent departure |
+| A server whose round trip is long twice ranks as far | Found on the way (bug 1130): measured during a cache fill, two servers looked far, and the third got 72 of 90 clients for a minute | Far servers are measured again after 2, 3, 4.5 s and so on |
+
+Rejected by reasoning:
+
+- **The client compares the other server's welcome with its own pongs.** All clients probe at once, before the target has their load, and a welcome is slow right after a handover, when they should move.
+- **A primary with a saturated link sends its own clients away.** The standbys' links then delay their acknowledgments and forwarded commits just as much.
+
+The handover for "its disk is too slow" in the time table is unchanged. Its rule needs three slow writes in three of five checks, so that disk was slow for over a second, while another was not.
+
+## Refusing in the client
+
+[Operations](../docs/operations.md#overloaded-clients) has the rules. A constant number of threads, a burst and an outage all make long queues, and none may be refused. What distinguishes
+overload is a queue that keeps growing while it is served.
+
+| Try | Result |
+|---|---|
+| Watch only the callers that wait for loads | No gain under a shortage of CPUs: 144 to 950 commits a second of a peak of 1,700, and 28 s to drain. Most of the backlog was virtual threads that had not started, which the client never sees. Hence the second queue, from `VirtualThreadSchedulerMXBean` |
+| Both queues | 2,200 to 2,700 of a peak of 3,044, and 1.0 s to drain |
+| A target of 3 ms instead of 10 | 2,100 to 2,800, with half the latency. It is 5 |
+| Spare the kind with little *completed* work | Behind a saturated link no read completed, so readers were spared and their backlog grew without bound. The share is now of the offered work |
+| Count only waits for loads, with maxima 10% apart | The link's queue ended the leases, callers waited in `begin` instead, and the limit started after 40 s or never: 66 to 345 commits a second, and 36 s to drain |
+| Count waits for a lease too; maxima 3% apart, with a count that decays | Bounded, at 150 to 470. Half of the clients never started their limit, and kept the link's queue full |
+| Maxima 5% apart, no decay, from 16 callers instead of 32 | Chosen |
+
+Reading the code found three more faults before they were run. Maxima of a slowly rising, healthy load added up, so that one later stall started the limit. The limit outlasted an idle period. And jobs'
+read-only transactions could be refused. The last led to the rule that only a thread's first read or miss is refused, which also exempts every pool.
+
+Waits for commits are not counted. The primary sheds those itself, and a slow disk must not get reads refused.
+
+## Measurements
+
+Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 commits and 1,250 renders a second. The overload is 0.9x, for 40 s in the first two rows and 60 s in the last.
+
+| Code | Commits a second | Renders a second, at the end | Most clients on one server | Handovers; degraded | Drained after |
+|---|---|---|---|---|---|
+| c92ded15 | 76 to 634 | 900 | 90 of 90, and over 75 for 50 s | 1; 4 | 33 s |
+| Health checks only | 121 to 453 | 1,170 | 90 for one sample, then 45 | 0; 0 | 31 s |
+| With the limiters | 297 to 536 | 2,030 | 55 | 0; 0 | 7.3 s |
+
+## What stands in the way
+
+- **Replication has no priority on the primary's link.** Its two connections share it equally with the clients'. In the 3 s before the limit starts, a long queue in the link stalls the standbys' leases,
+  and their clients move. Afterwards, clients whose own backlog is small or constant keep a queue there, so edits took 2 to 3 s. Pacing the primary's replies by the delay of its log messages would address both.
+- The first 3 s of an overload build a backlog, and goodput dips for about 5 s while it drains.
+- Under a shortage of CPUs, a refused transaction still costs its thread and an exception.
