@@ -67,6 +67,9 @@ final class Rebalancer {
   /** The recent connections to other than the preferred server. Each doubles the return delay. */
   private int departureCount;
 
+  /** The mean delay of the next measurement of the servers that rank as far. */
+  private long remeasurementDelayNanos = 2 * EARLY_ROUND_NANOS;
+
   /** A read may be as slow on every server, and each move starts it again. */
   private long nextReadFailoverNanos;
 
@@ -105,11 +108,15 @@ final class Rebalancer {
   void recordVerification(String address) {
     if (intervalNanos > 0 && servers.hasPreferred(address)) {
       departureCount = Math.min(departureCount + 1, MAX_DEPARTURE_COUNT);
-      remainingReturnCount = MAX_RETURN_ATTEMPT_COUNT;
-      scheduleReturn();
+      startReturnAttempts();
     } else {
       remainingReturnCount = 0;
     }
+  }
+
+  private void startReturnAttempts() {
+    remainingReturnCount = MAX_RETURN_ATTEMPT_COUNT;
+    scheduleReturn();
   }
 
   private void scheduleReturn() {
@@ -276,11 +283,24 @@ final class Rebalancer {
   private void recordRoundTrip(String address, Identity server, long roundTripNanos) {
     servers.recordSite(address, server);
     servers.recordRoundTrip(address, roundTripNanos, session.getNanos());
-    if (servers.needsSecondMeasurement()
-        && roundTripProbes.stream().allMatch(RoundTripProbe::hasEnded)) {
-      scheduleEarlyRound();
+    if (roundTripProbes.stream().allMatch(RoundTripProbe::hasEnded)) {
+      scheduleMeasurement();
+    }
+    Link link = session.getServingLink();
+    if (link != null && servers.hasPreferred(link.address)) {
+      startReturnAttempts();
     }
     probePreferredServer();
+  }
+
+  /** The queue of a busy link looks like distance, and all clients avoid such a server at once. */
+  private void scheduleMeasurement() {
+    if (servers.needsSecondMeasurement()) {
+      scheduleEarlyRound();
+    } else if (servers.hasFarServer() && remeasurementDelayNanos < intervalNanos) {
+      scheduleRound(remeasurementDelayNanos, () -> {});
+      remeasurementDelayNanos += remeasurementDelayNanos / 2;
+    }
   }
 
   private void probePreferredServer() {

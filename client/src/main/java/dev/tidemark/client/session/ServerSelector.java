@@ -125,6 +125,10 @@ final class ServerSelector {
     return addresses.stream().anyMatch(address -> appearsFar(address) && getFarNanos(address) == 0);
   }
 
+  boolean hasFarServer() {
+    return addresses.stream().anyMatch(this::appearsFar);
+  }
+
   void recordRoundTrip(String address, long roundTripNanos, long nowNanos) {
     if (addresses.contains(address)) {
       Measurement previous = measurements.get(address);

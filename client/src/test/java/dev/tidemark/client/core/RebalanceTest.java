@@ -56,6 +56,21 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
+  void clientReturnsSoonToAServerThatOnlyLoadMadeAppearFar() {
+    String busyAddress = server.getRemoteAddress();
+    roundTrips.put(busyAddress, Duration.ofMillis(80));
+    welcomeProbe(findProbe(Duration.ofSeconds(4)), IDENTITY);
+    welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
+    server.answerLastPing();
+
+    roundTrips.clear();
+
+    ScriptedConnection probe = findProbe(Duration.ofSeconds(8));
+    assertThat(probe).isNotNull();
+    assertThat(probe.getRemoteAddress()).isEqualTo(busyAddress);
+  }
+
+  @Test
   void clientConnectsToAMemberThatOnlyAPongHasNamed() {
     reportMembers("a:1", "b:1", "c:1");
 
