@@ -133,7 +133,7 @@ byte of a literal. Its stride now grows to 7, which can miss a moved run of a fe
 
 On 32 cores at 5x for 135 s, without the stride, a threshold of 384 cut the three stores' writes from 202 to 93 MB/s, and **the disk had no slow period**. But each apply thread took 0.62 cores instead of 0.30,
 the clients 725 µs instead of 616, and the render and edit p99 were 34 and 79 ms against 6.8 and 65. A run with 1,024 and the stride lost 4 cores to steal time, and still had slow periods.
-So the threshold stays. A lower one needs the deltas to be encoded off the apply thread, while the entry is being replicated. [Deltas in the log](short-paths.md#deltas-in-the-log-not-built) would not replace that.
+So the threshold stayed, [until later](paced-merges.md). A lower one needs the deltas to be encoded off the apply thread, while the entry is being replicated. [Deltas in the log](short-paths.md#deltas-in-the-log-not-built) would not replace that.
 
 ## Checks
 
