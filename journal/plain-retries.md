@@ -25,6 +25,7 @@ The second conflict is the evidence that the application retries. The trigger de
 
 - **One thread.** Its next `begin` reserves, if the top 32 frames of the call stack equal those of the second attempt's. The stack is
   read only by a thread with a conflict in the last 10 s. A transaction between two attempts, such as one that logs the failure, has another stack.
+  If one with the same stack came between them, the caller is no retry loop but, for example, a servlet filter that begins every request's transaction.
 - **Different threads, or the agent,** whose transaction begins only at the worker's vote. No `begin` can be identified, so
   the failing vote reserves, and the client gives the reservation to the next vote with the same writes. No transaction
   holds it meanwhile. This needs 8 written objects, since unrelated small transactions often write the same hot object.

@@ -3,11 +3,13 @@ package dev.tidemark.client.blocking;
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.StaleVersionException;
 import dev.tidemark.client.TidemarkException;
+import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +76,12 @@ final class PlainAttempt {
   BlockingTransaction beginTransaction(Supplier<BlockingTransaction> transactionFactory) {
     threadId = Thread.currentThread().threadId();
     RetrySequence sequence = detector.findByThread(threadId);
+    if (sequence != null) {
+      callSiteHash = computeCallSiteHash();
+      // A call site that has begun another transaction since the conflict is no retry loop.
+      sequence = sequence.laterCallSiteHashes.add(callSiteHash) ? sequence : null;
+    }
     candidate = sequence;
-    callSiteHash = sequence == null ? NO_CALL_SITE : computeCallSiteHash();
     if (sequence != null
         && sequence.reservesAtBegin
         && sequence.callSiteHash == callSiteHash
@@ -158,7 +164,9 @@ final class PlainAttempt {
     next.conflictNanos = snapshot.getNanos();
     next.conflictTid = detector.core.getWatermark();
     if (next.isLarge()) {
-      next.maxPromptTid = detector.core.sampleWatermarkAfter(MAX_HELD_BACKOFF_NANOS);
+      AtomicLong maxPromptTid = next.maxPromptTid;
+      ClientCore core = detector.core;
+      core.scheduleTask(MAX_HELD_BACKOFF_NANOS, () -> maxPromptTid.set(core.getWatermark()));
     }
     detector.addSequence(next);
     added = next;

@@ -29,6 +29,8 @@ final class RetryDetector {
   /** Lets a client without recent conflicts skip the lock. */
   private volatile boolean hasSequences;
 
+  private boolean isCleanupScheduled;
+
   RetryDetector(ClientCore core) {
     this.core = core;
   }
@@ -54,15 +56,19 @@ final class RetryDetector {
   }
 
   /** Removes and returns the latest large sequence whose targets match {@code targetOids}. */
-  synchronized @Nullable RetrySequence takeByTargets(LongSet targetOids) {
-    removeExpired();
-    for (RetrySequence sequence : sequences.reversed()) {
-      if (sequence.isLarge() && sequence.matchesTargets(targetOids)) {
-        var _ = tryTake(sequence);
+  @Nullable RetrySequence takeByTargets(LongSet targetOids) {
+    // A comparison may take milliseconds, so it holds no lock.
+    for (RetrySequence sequence : listSequences().reversed()) {
+      if (sequence.isLarge() && sequence.matchesTargets(targetOids) && tryTake(sequence)) {
         return sequence;
       }
     }
     return null;
+  }
+
+  private synchronized List<RetrySequence> listSequences() {
+    removeExpired();
+    return List.copyOf(sequences);
   }
 
   /** Removes {@code sequence}, and returns whether no other transaction has taken it before. */
@@ -87,6 +93,19 @@ final class RetryDetector {
     }
     sequences.add(sequence);
     hasSequences = true;
+    if (!isCleanupScheduled) {
+      isCleanupScheduled = true;
+      core.scheduleTask(MAX_BACKOFF_NANOS, this::cleanUpSequences);
+    }
+  }
+
+  /** Frees the plans of a client that begins no further transaction. */
+  private synchronized void cleanUpSequences() {
+    removeExpired();
+    isCleanupScheduled = hasSequences;
+    if (isCleanupScheduled) {
+      core.scheduleTask(MAX_BACKOFF_NANOS, this::cleanUpSequences);
+    }
   }
 
   private void removeExpired() {

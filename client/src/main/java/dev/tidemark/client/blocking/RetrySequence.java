@@ -2,15 +2,15 @@ package dev.tidemark.client.blocking;
 
 import dev.tidemark.client.core.ReservationPlan;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Transactions that had the same targets and conflicted one after another, as of the last conflict.
- * It does not change once it is in the {@link RetryDetector}, except that the transaction which
- * takes it adds to its plan.
+ * Once it is in the {@link RetryDetector}, only the transaction that takes it changes its plan.
  */
 final class RetrySequence {
   /** Fewer targets are too likely to be those of an unrelated transaction of another thread. */
@@ -32,8 +32,11 @@ final class RetrySequence {
   /** The watermark at the last conflict, below which no retry can have its snapshot. */
   long conflictTid;
 
-  /** Completes with the watermark shortly after the conflict. Null unless it is large. */
-  @Nullable CompletableFuture<Long> maxPromptTid;
+  /** Becomes the watermark shortly after the conflict, if it is large. */
+  final AtomicLong maxPromptTid = new AtomicLong(Long.MAX_VALUE);
+
+  /** The call stacks of its thread's {@code begin} calls since the conflict, for that thread. */
+  final LongSet laterCallSiteHashes = new LongOpenHashSet(0);
 
   /** How long a reservation for the next attempt may last, or 0 if that gets none. */
   long maxHoldNanos;
@@ -84,8 +87,6 @@ final class RetrySequence {
    * backoff.
    */
   boolean isPromptRetry(long retryTid) {
-    return maxPromptTid != null
-        && retryTid >= conflictTid
-        && retryTid <= maxPromptTid.getNow(Long.MAX_VALUE);
+    return isLarge() && retryTid >= conflictTid && retryTid <= maxPromptTid.get();
   }
 }

@@ -237,11 +237,9 @@ public final class ClientCore {
     return session.watermark.getTid();
   }
 
-  /** Completes with the watermark after {@code delayNanos}, unless the session ends before. */
-  public CompletableFuture<Long> sampleWatermarkAfter(long delayNanos) {
-    CompletableFuture<Long> sample = new CompletableFuture<>();
-    session.execute(() -> session.schedule(delayNanos, () -> sample.complete(getWatermark())));
-    return sample;
+  /** Runs {@code task} on the scheduler after a delay, unless the session stops or restarts. */
+  public void scheduleTask(long delayNanos, Runnable task) {
+    session.execute(() -> session.schedule(delayNanos, task));
   }
 
   public long getNanos() {

@@ -91,6 +91,14 @@ class PlainRetryTest extends ScriptedSession {
   }
 
   @Test
+  void callSiteThatAlternatesBetweenTransactionsIsNoRetryLoop() {
+    repeatAttempts(
+        6, index -> runAttempt(tx -> storeObjects(tx, FIRST_OID, index % 2 == 0 ? 1 : 0)));
+
+    assertEvents("begin conflict begin begin conflict begin begin conflict begin");
+  }
+
+  @Test
   void otherTransactionFromTheSameCallSiteReleasesAtItsFirstAccess() {
     runAfterTwoConflicts(
         tx -> {
