@@ -1,5 +1,6 @@
 package dev.tidemark.server.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -44,6 +45,7 @@ public record AccessPolicy(
    * @param typeNames the stored names of the types that the writer may give a member. It is null in
    *     a grant of release 0.4, which admits any type
    */
+  @JsonInclude(JsonInclude.Include.NON_NULL) // A policy of 0.4 must not grow beyond its limit.
   public record GrantedCollection(String name, long oid, @Nullable Set<String> typeNames) {
     public GrantedCollection {
       typeNames = typeNames == null ? null : Collections.unmodifiableSet(new TreeSet<>(typeNames));

@@ -45,6 +45,11 @@ class GrantedTypesTest {
     assertThat(RELEASE_0_4_POLICY.inheritTypes(AccessPolicy.EMPTY)).isEqualTo(RELEASE_0_4_POLICY);
   }
 
+  @Test
+  void grantOfRelease04KeepsItsEncoding() {
+    assertThat(new String(RELEASE_0_4_POLICY.encode(), UTF_8)).doesNotContain("typeNames");
+  }
+
   private static AccessPolicy createPolicy(String... typeNames) {
     return AccessPolicy.EMPTY.withGrant(NAME, createGrant(typeNames));
   }
