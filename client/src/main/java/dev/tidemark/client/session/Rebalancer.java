@@ -140,10 +140,7 @@ final class Rebalancer {
     return meanNanos / 2 + session.random.nextLong(meanNanos);
   }
 
-  /**
-   * Runs a round soon. A client's first server may be far, and after an outage most clients are on
-   * the server that returned first.
-   */
+  /** Runs a round soon, because a client's first server may be far. */
   void scheduleEarlyRound() {
     scheduleRound(EARLY_ROUND_NANOS, () -> {});
   }
@@ -154,7 +151,10 @@ final class Rebalancer {
    */
   void recordEndOfOutage() {
     nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
-    scheduleEarlyRound();
+    // Most clients are on the server that returned first. Round trips would measure its backlog.
+    if (intervalNanos > 0) {
+      session.schedule(drawDelayNanos(EARLY_ROUND_NANOS), this::probePreferredServer);
+    }
   }
 
   /** Notes that the server on {@code link} advises its clients to use another. */
