@@ -77,7 +77,7 @@ final class ScriptedServer {
   private long lastIndex;
   private long commitCount;
   private long clientCount;
-  private boolean committing = true;
+  private boolean committing;
 
   /** While it is not null, it receives the reads of the change log instead of the scheduler. */
   Queue<Runnable> heldCatchUpTasks;
@@ -98,7 +98,8 @@ final class ScriptedServer {
         1,
         new ArrayList<>(List.of(SELF)),
         objects,
-        TestStores.openChangeLog(0));
+        TestStores.openChangeLog(0),
+        /* committing= */ true);
   }
 
   private ScriptedServer(
@@ -108,7 +109,9 @@ final class ScriptedServer {
       long term,
       List<Member> members,
       ObjectStore objects,
-      ChangeLog changeLog) {
+      ChangeLog changeLog,
+      boolean committing) {
+    this.committing = committing;
     this.objects = objects;
     this.heapBytes = heapBytes;
     store = new NodeCachingStore(objects);
@@ -174,6 +177,19 @@ final class ScriptedServer {
         "");
   }
 
+  /** Returns a server whose log commits nothing until {@link #setCommitting}. */
+  static ScriptedServer createWithoutQuorum() {
+    return new ScriptedServer(
+        ServerSettings.DEFAULTS.heapBytes(),
+        ServerSettings.DEFAULTS.changeTailBytes(),
+        ReplicatedState.createEmpty(new UUID(1, 2)),
+        1,
+        new ArrayList<>(List.of(SELF)),
+        TestStores.openStore(),
+        TestStores.openChangeLog(0),
+        /* committing= */ false);
+  }
+
   /** Returns another server that starts from this one's state, which must have no commits. */
   ScriptedServer createNextPrimary() {
     return createFromCheckpoint(
@@ -199,7 +215,8 @@ final class ScriptedServer {
         term + 1,
         members,
         initialObjects,
-        initialChangeLog);
+        initialChangeLog,
+        /* committing= */ true);
   }
 
   void submitBarrier(Message.Barrier barrier) {

@@ -29,6 +29,9 @@ public final class Barriers {
    */
   private static final long SUCCESSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Covers the difference between the start times of servers that are started together. */
+  private static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** The default lease. A server whose rounds take longer can grant no client a valid one. */
   private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -44,6 +47,7 @@ public final class Barriers {
 
   private final Scheduler scheduler;
   private final long nonceBase;
+  private final long startNanos;
   private final LongConsumer sender;
 
   /** The open rounds that started within {@link #MAX_ROUND_NANOS}, and the last one before. */
@@ -66,6 +70,7 @@ public final class Barriers {
     this.scheduler = scheduler;
     this.nonceBase = nonceBase;
     this.sender = sender;
+    this.startNanos = scheduler.getNanos();
     this.lastProposalNanos = scheduler.getNanos() - STALL_TIMEOUT_NANOS;
   }
 
@@ -134,6 +139,11 @@ public final class Barriers {
         || (startedRound > confirmation.round()
             && nowNanos - waitingSinceNanos > STALL_TIMEOUT_NANOS
             && !isApplyingBacklog(nowNanos));
+  }
+
+  /** Returns whether this server has just started, and its first round is incomplete. */
+  boolean isStarting() {
+    return confirmation.round() == 0 && scheduler.getNanos() - startNanos < START_TIMEOUT_NANOS;
   }
 
   public boolean isCurrent() {

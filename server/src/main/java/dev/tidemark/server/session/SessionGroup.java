@@ -216,7 +216,11 @@ public final class SessionGroup {
     if (closed || context.draining().getAsBoolean()) {
       return "The server is draining";
     }
-    return context.barriers().isStalled() ? "The server cannot confirm that it is current" : null;
+    // After an outage no other server is current either. A client that waits here is served when
+    // the election ends, and a refused one repeats its handshake (journal/restart-storm.md).
+    return context.barriers().isStalled() && !context.barriers().isStarting()
+        ? "The server cannot confirm that it is current"
+        : null;
   }
 
   /** Waits for a connection's first message, which selects the kind of session. */
