@@ -1,11 +1,14 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.base.Varints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,17 +77,85 @@ final class ByteDelta {
     return Math.min(MAX_PROBE_STRIDE, literalLength / Long.BYTES | 1);
   }
 
-  /** Applies the remaining bytes of {@code delta} to the array that they were encoded against. */
-  static byte[] applyDelta(byte[] base, ByteBuffer delta) {
-    byte[] target = new byte[(int) Varints.get(delta)];
-    for (int offset = 0; delta.hasRemaining(); ) {
-      int literalLength = (int) Varints.get(delta);
-      delta.get(target, offset, literalLength);
-      int copyLength = (int) Varints.get(delta);
-      System.arraycopy(base, (int) Varints.get(delta), target, offset + literalLength, copyLength);
-      offset += literalLength + copyLength;
+  /**
+   * Applies a chain of deltas, oldest first, without building the versions in between: each byte of
+   * the result is copied once, from the base or from a literal.
+   *
+   * @throws IndexOutOfBoundsException if a delta copies from beyond the end of its predecessor
+   */
+  static byte[] applyDeltas(byte[] base, List<ByteBuffer> deltas) {
+    RangeSource source =
+        (offset, target, targetOffset, length) ->
+            System.arraycopy(base, offset, target, targetOffset, length);
+    int targetLength = 0;
+    for (ByteBuffer delta : deltas) {
+      targetLength = (int) Varints.get(delta);
+      source = new DecodedDelta(source, delta, targetLength);
     }
+    byte[] target = new byte[targetLength];
+    source.copyRange(0, target, 0, targetLength);
     return target;
+  }
+
+  /** The bytes of one version. */
+  private interface RangeSource {
+    void copyRange(int offset, byte[] target, int targetOffset, int length);
+  }
+
+  /** A version as consecutive ranges, each a literal or a copy from the previous version. */
+  private static final class DecodedDelta implements RangeSource {
+    private final RangeSource previous;
+    private final ByteBuffer delta;
+    private final int versionLength;
+    private final IntArrayList endOffsets = new IntArrayList();
+
+    /**
+     * An offset in the previous version, or the complement of a literal's position in the delta.
+     */
+    private final IntArrayList sourceOffsets = new IntArrayList();
+
+    DecodedDelta(RangeSource previous, ByteBuffer delta, int versionLength) {
+      this.previous = previous;
+      this.delta = delta;
+      this.versionLength = versionLength;
+      while (delta.hasRemaining()) {
+        int literalLength = (int) Varints.get(delta);
+        addRange(literalLength, ~delta.position());
+        delta.position(delta.position() + literalLength);
+        addRange((int) Varints.get(delta), (int) Varints.get(delta));
+      }
+    }
+
+    private void addRange(int length, int sourceOffset) {
+      if (length > 0) {
+        endOffsets.add(getStartOffset(endOffsets.size()) + length);
+        sourceOffsets.add(sourceOffset);
+      }
+    }
+
+    private int getStartOffset(int index) {
+      return index == 0 ? 0 : endOffsets.getInt(index - 1);
+    }
+
+    @Override
+    public void copyRange(int offset, byte[] target, int targetOffset, int length) {
+      Objects.checkFromIndexSize(offset, length, versionLength);
+      int found = Arrays.binarySearch(endOffsets.elements(), 0, endOffsets.size(), offset);
+      for (int index = found >= 0 ? found + 1 : ~found, copiedLength = 0;
+          copiedLength < length;
+          index++) {
+        int skippedLength = offset + copiedLength - getStartOffset(index);
+        int partLength = Math.min(length, endOffsets.getInt(index) - offset) - copiedLength;
+        int sourceOffset = sourceOffsets.getInt(index);
+        if (sourceOffset < 0) {
+          delta.get(~sourceOffset + skippedLength, target, targetOffset + copiedLength, partLength);
+        } else {
+          previous.copyRange(
+              sourceOffset + skippedLength, target, targetOffset + copiedLength, partLength);
+        }
+        copiedLength += partLength;
+      }
+    }
   }
 
   private static void putInstruction(

@@ -8,7 +8,9 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.StoreReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,15 +105,27 @@ public final class DeltaCodec {
    * primary has read.
    */
   public static byte @Nullable [] applyPayload(byte[] baseEnvelope, byte[] payload) {
-    byte[] delta = Compression.expand(Arrays.copyOfRange(payload, Long.BYTES, payload.length));
+    return applyPayloads(baseEnvelope, List.of(payload));
+  }
+
+  /**
+   * Like {@link #applyPayload}, for a chain, oldest first. Only its first delta can be the store's
+   * own, so the checksum of the last version covers every logged one.
+   */
+  static byte @Nullable [] applyPayloads(byte[] baseEnvelope, List<byte[]> payloads) {
+    List<ByteBuffer> deltas = new ArrayList<>(payloads.size());
+    boolean isLogged = false;
+    for (byte[] payload : payloads) {
+      byte[] delta = Compression.expand(Arrays.copyOfRange(payload, Long.BYTES, payload.length));
+      deltas.add(Envelope.viewData(ByteBuffer.wrap(delta)));
+      isLogged |= Envelope.getKind(delta) == ObjectKind.PATCH;
+    }
     byte[] plain;
     try {
-      plain =
-          ByteDelta.applyDelta(
-              Compression.expand(baseEnvelope), Envelope.viewData(ByteBuffer.wrap(delta)));
+      plain = ByteDelta.applyDeltas(Compression.expand(baseEnvelope), deltas);
     } catch (IndexOutOfBoundsException _) {
       return null;
     }
-    return Envelope.getKind(delta) != ObjectKind.PATCH || Envelope.isIntact(plain) ? plain : null;
+    return !isLogged || Envelope.isIntact(plain) ? plain : null;
   }
 }

@@ -387,10 +387,6 @@ final class VersionReader {
         return null;
       }
     }
-    byte[] envelope = payload;
-    for (int index = deltaPayloads.size() - 1; index >= 0 && envelope != null; index--) {
-      envelope = DeltaCodec.applyPayload(envelope, deltaPayloads.get(index));
-    }
-    return envelope;
+    return DeltaCodec.applyPayloads(payload, deltaPayloads.reversed());
   }
 }

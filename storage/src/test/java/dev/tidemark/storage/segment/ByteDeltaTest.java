@@ -1,9 +1,13 @@
 package dev.tidemark.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -25,11 +29,43 @@ final class ByteDeltaTest {
       byte[] delta = ByteDelta.encodeDelta(base, target.toByteArray(), random.nextInt(200));
       if (delta != null) {
         encodedCount++;
-        assertThat(ByteDelta.applyDelta(base, ByteBuffer.wrap(delta)))
+        assertThat(ByteDelta.applyDeltas(base, List.of(ByteBuffer.wrap(delta))))
             .isEqualTo(target.toByteArray());
       }
     }
     assertThat(encodedCount).isBetween(10_000, 19_000);
+  }
+
+  @Test
+  void aChainOfInsertionsRemovalsAndMovesGivesItsLastVersion() {
+    for (int trial = 0; trial < 3000; trial++) {
+      byte[] base = createBytes(random.nextInt(1000), trial % 2 == 0 ? 2 : 256);
+      byte[] version = base;
+      List<ByteBuffer> deltas = new ArrayList<>();
+      for (int deltaCount = 1 + random.nextInt(12); deltaCount > 0; deltaCount--) {
+        ByteArrayOutputStream target = new ByteArrayOutputStream();
+        for (int count = 1 + random.nextInt(4); count > 0; count--) {
+          int start = random.nextInt(version.length / 2 + 1);
+          target.writeBytes(createBytes(random.nextInt(2) * random.nextInt(100), 256));
+          target.write(version, start, Math.min(random.nextInt(600), version.length - start));
+        }
+        deltas.add(ByteBuffer.wrap(ByteDelta.encodeDelta(version, target.toByteArray(), 5000)));
+        version = target.toByteArray();
+      }
+      assertThat(ByteDelta.applyDeltas(base, deltas)).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void aDeltaThatCopiesFromBeyondItsPredecessorIsRefused() {
+    byte[] base = createBytes(200, 256);
+    byte[] shortening = ByteDelta.encodeDelta(base, Arrays.copyOf(base, 100), 100);
+    byte[] identity = ByteDelta.encodeDelta(base, base, 100);
+    assertThatThrownBy(
+            () ->
+                ByteDelta.applyDeltas(
+                    base, List.of(ByteBuffer.wrap(shortening), ByteBuffer.wrap(identity))))
+        .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
   @Test
