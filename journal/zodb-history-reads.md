@@ -20,7 +20,7 @@ Pausing all reads for one fault keeps it near 30 s; a restore for each read woul
 
 **The Java API and the commands.** `DamagedChangeLogTest` covers damage. `ExpiredHistoryTest` runs twelve reads with a bound and three lists of the
 latest entries after a trim, the change log's expiry and a restore, and also trims during the lists. It reads each snapshot of an import, and
-absent objects, maps and TIDs. It found no fault. Its first version compared an imported database with its source at the source's TIDs; the
+absent objects, maps and TIDs. It found no fault in the product, and fails if `CommitReader` ignores a page's floor. Its first version compared an imported database with its source at the source's TIDs; the
 objects are rightly absent there, since it is another database.
 
 **Not covered.** Damage on a server, several servers, and deleted or unlinked objects.

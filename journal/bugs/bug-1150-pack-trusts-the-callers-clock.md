@@ -12,3 +12,4 @@
 - **Cost:** One more commit for each pack. After an outage of over a tenth of the age plus 10 minutes, a pack keeps more than it was asked to.
 - **Remains:** A jump of both clocks below that tolerance is not noticed. Servers of 0.4 have no answer from their timeline.
 - **Tests:** `test_pack_keeps_its_days_if_the_callers_clock_is_ahead` and `test_pack_keeps_its_days_if_the_servers_clock_has_jumped_too`.
+  With libfaketime two days ahead, `pack(days=1)` had left 0 of 5 commits undoable (the caller alone) and 1 of 5 (the server too), and now leaves all.

@@ -6,12 +6,14 @@ import dev.tidemark.agent.WorkerAccess;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.operations.Cluster;
+import dev.tidemark.server.admin.HistoryCommands;
 import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
 import dev.tidemark.server.command.QueuedOutput;
+import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,7 +109,13 @@ final class AgentCommand implements Callable<Integer> {
                 .cacheSizeBytes(cacheSizeBytes)
                 .connect();
         Agent agent =
-            new Agent(client, this::findTidBefore, socket, access, blobCache, sharedMemoryBytes)) {
+            new Agent(
+                client,
+                age -> findTidBefore(client, age),
+                socket,
+                access,
+                blobCache,
+                sharedMemoryBytes)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAgent(agent, clientClosed)));
       output.printResult(new Result(socket.toString()), () -> "Serving on " + socket);
       agent.serve();
@@ -117,10 +125,18 @@ final class AgentCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getCode();
   }
 
-  /** Only a pack needs it, so it keeps no connection. */
-  private OptionalLong findTidBefore(Duration age) {
-    try (Cluster cluster = new Cluster(connection, "agent")) {
-      return cluster.findTidBefore(age);
+  /**
+   * Asks the server of {@code client}, which may have joined the cluster after the agent's start.
+   */
+  private OptionalLong findTidBefore(TidemarkClient client, Duration age) {
+    client.beginLatest().close();
+    String address = client.getStatistics().serverAddress();
+    if (address.isEmpty()) {
+      throw new UnavailableException("The agent has lost the connection to its server");
+    }
+    try (ControlClient server =
+        connection.connect(address, client.getClusterIdentity().clusterId())) {
+      return HistoryCommands.findTidBefore(server, client.getLastTid(), age);
     } catch (ControlException e) {
       throw new UnavailableException(
           "No server tells the cluster's running time: " + e.getMessage());
