@@ -56,6 +56,10 @@ public final class Spool {
   private final long minFreeDiskBytes;
   private final Object creationLock = new Object();
   private final SharedLimit heapBytes = new SharedLimit();
+
+  /** The heap outside buffers. Its owners are clients, while each forwarded upload has its own. */
+  private final SharedLimit clientHeapBytes = new SharedLimit();
+
   private final SharedLimit fileBytes = new SharedLimit();
   private final SharedLimit fileCount = new SharedLimit();
   private final Set<FileBuffer> unclosedFiles = new LinkedHashSet<>();
@@ -94,12 +98,12 @@ public final class Spool {
     return tryChargeHeap(ownerId, sizeBytes, heapCapacityBytes / 16 * 11);
   }
 
-  /** Returns how many owners share the heap's part if small requests overflow it, or else 0. */
+  /** Returns how many clients share the heap's part if small requests overflow it, or else 0. */
   public synchronized int countCongestedOwners() {
     boolean isCongested =
         heapBytes.getUsedAmount() >= heapCapacityBytes / 16 * 7
             && smallFileCount >= MIN_CONGESTED_FILE_COUNT;
-    return isCongested ? heapBytes.getOwnerCount() : 0;
+    return isCongested ? clientHeapBytes.getOwnerCount() : 0;
   }
 
   public WaiterBudget getWaiterBudget() {
@@ -117,11 +121,12 @@ public final class Spool {
     if (heapBytes.getUsedAmount() + sizeBytes > heapCapacityBytes / 4 * 3) {
       throw createFullException();
     }
-    addHeapBytes(ownerId, sizeBytes);
+    addClientHeapBytes(ownerId, sizeBytes);
   }
 
   public synchronized void releaseHeap(long ownerId, long sizeBytes) {
     heapBytes.addAmount(ownerId, -sizeBytes);
+    clientHeapBytes.addAmount(ownerId, -sizeBytes);
   }
 
   /** Returns an empty buffer, without any I/O. */
@@ -184,7 +189,7 @@ public final class Spool {
 
   synchronized void releaseHeapBuffer(long ownerId, long sizeBytes) {
     heapBufferBytes -= sizeBytes;
-    releaseHeap(ownerId, sizeBytes);
+    heapBytes.addAmount(ownerId, -sizeBytes);
   }
 
   synchronized void recordClosed(FileBuffer file) {
@@ -252,18 +257,30 @@ public final class Spool {
   private synchronized boolean tryChargeHeapBuffer(long ownerId, long sizeBytes) {
     boolean fits =
         heapBufferBytes + sizeBytes <= heapCapacityBytes / BUFFER_SHARE_DIVISOR
-            && tryChargeHeap(ownerId, sizeBytes);
-    heapBufferBytes += fits ? sizeBytes : 0;
+            && hasHeapRoom(ownerId, sizeBytes, heapCapacityBytes / 2);
+    if (fits) {
+      heapBufferBytes += sizeBytes;
+      addHeapBytes(ownerId, sizeBytes);
+    }
     return fits;
   }
 
   private synchronized boolean tryChargeHeap(long ownerId, long sizeBytes, long limitBytes) {
-    boolean fits =
-        sizeBytes <= getMaxHeapChargeBytes() && heapBytes.hasRoom(ownerId, sizeBytes, limitBytes);
+    boolean fits = hasHeapRoom(ownerId, sizeBytes, limitBytes);
     if (fits) {
-      addHeapBytes(ownerId, sizeBytes);
+      addClientHeapBytes(ownerId, sizeBytes);
     }
     return fits;
+  }
+
+  private boolean hasHeapRoom(long ownerId, long sizeBytes, long limitBytes) {
+    return sizeBytes <= getMaxHeapChargeBytes()
+        && heapBytes.hasRoom(ownerId, sizeBytes, limitBytes);
+  }
+
+  private void addClientHeapBytes(long ownerId, long sizeBytes) {
+    clientHeapBytes.addAmount(ownerId, sizeBytes);
+    addHeapBytes(ownerId, sizeBytes);
   }
 
   private long getFileCapacityBytes() {

@@ -127,6 +127,16 @@ class SpoolTest {
   }
 
   @Test
+  void forwardedUploadsOfOneClientDoNotCountAsManyClients() throws SpoolException {
+    var _ = allocateBuffers(200, 200 << 10);
+    while (spool.tryChargeLocks(1_000, 1024)) {}
+    while (spool.tryChargeLocks(1_001, 1024)) {}
+    var _ = allocateBuffers(64, 2_000);
+
+    assertThat(spool.countCongestedOwners()).isEqualTo(2);
+  }
+
+  @Test
   void waitersLeaveHalfOfTheFilesToTheVotesThatTheyWaitFor() throws SpoolException {
     for (int ownerId = 1; ownerId <= 5; ownerId++) {
       spool.allocateBuffer(ownerId, 10 * MIB).markWaiting();
