@@ -49,7 +49,27 @@ read-only transactions could be refused. The last led to the rule that only a th
 
 Waits for commits are not counted. The primary sheds those itself, and a slow disk must not get reads refused.
 
+### Few clients
+
+The primary sheds the waiters for a lock only while 8 clients wait. With four JVMs of one client each, at 4x with a peak of 2,960 commits a second, the two queues above were not enough:
+
+| Code | Commits a second after the first 16 s | Edits of the largest client, mean ms | Drained after |
+|---|---|---|---|
+| Two queues, and a spool that shed by [mistake](bugs/bug-1131-uploads-count-as-clients.md) | 1,900 to 2,850 | 55 to 900 | 2.5 s |
+| Two queues | 1,820 to 2,250 | 370 to 4,700 | 8.2 s |
+| A third queue for reservations, with a target of 5 ms | 1,950 to 2,840 | 24 to 29, from 20 s on | 0.4 s |
+
+That target also refused half of the publishes at 2x, once the compilers' warm-up had started the limit, although the cluster could serve them all. So it is 200 ms, and a limit that refuses at most 5% ends.
+A limit on all writers by their waits for commits was rejected: the few contended transactions would fill it, and get the unrelated ones refused.
+
 ## Measurements
+
+`bench overload --objects 100000 --size-factor 1 --clients 100 --scale 0.3 --warm-up 20 --period 8 --score 1.5`, so 4.5x for 60 s. The checker found no violation.
+
+| Code | Peak, commits a second | Commits; loads, of the peak | Commits a second, each 5 s | Drained after |
+|---|---|---|---|---|
+| c92ded15 | 3,284 | 21%; 35% | 2,347, then 286 to 726 | 20.4 s |
+| 3051bf21, two queues | 3,312 | 92%; 92% | 3,275, 2,322, 2,663, then 2,759 to 3,375 | 1.1 s |
 
 Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 commits and 1,250 renders a second. The overload is 0.9x, for 40 s in the first two rows and 60 s in the last.
 

@@ -13,6 +13,8 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.internal.CallerProgress;
+import dev.tidemark.client.session.WaitQueue;
 import dev.tidemark.protocol.Limits;
 import java.time.Duration;
 import java.util.Objects;
@@ -184,10 +186,22 @@ final class TransactionRunner {
 
   /** Returns null after a permanent refusal: the commit may fit a heap that the plan exceeds. */
   private @Nullable ReservedAttempt tryReserve(Supplier<BlockingTransaction> transactionFactory) {
+    ReservationPlan reserved = Objects.requireNonNull(plan);
+    WaitQueue queue = core.getReservationQueue();
+    long startNanos = core.getNanos();
+    // The primary sheds reservations only while many clients wait.
+    queue.limiter.admitTransaction(
+        false, !reserved.isBatch() && !CallerProgress.HAS_RESERVED.isReached(), startNanos);
+    ReservedAttempt attempt = null;
+    queue.startWait(startNanos);
     try {
-      return new ReservedAttempt(Objects.requireNonNull(plan), transactionFactory);
+      attempt = new ReservedAttempt(reserved, transactionFactory);
+      CallerProgress.HAS_RESERVED.markReached();
+      return attempt;
     } catch (RefusedException _) {
       return null;
+    } finally {
+      queue.endWait(attempt != null, core.getNanos() - startNanos);
     }
   }
 

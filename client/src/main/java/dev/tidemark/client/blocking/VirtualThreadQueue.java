@@ -2,6 +2,7 @@ package dev.tidemark.client.blocking;
 
 import dev.tidemark.client.session.OverloadLimiter;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class VirtualThreadQueue {
       new OverloadLimiter(
           "virtual threads of this JVM have waited for a CPU",
           MIN_BACKLOG_COUNT,
+          Duration.ofMillis(5),
           VirtualThreadQueue::countQueuedThreads,
           System.nanoTime());
 

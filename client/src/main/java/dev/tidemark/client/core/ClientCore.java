@@ -11,13 +11,13 @@ import dev.tidemark.client.session.Call;
 import dev.tidemark.client.session.Counters;
 import dev.tidemark.client.session.Generation;
 import dev.tidemark.client.session.LinkManager;
-import dev.tidemark.client.session.LoadQueue;
 import dev.tidemark.client.session.OidAllocation;
 import dev.tidemark.client.session.OidPool;
 import dev.tidemark.client.session.Session;
 import dev.tidemark.client.session.SessionObserver;
 import dev.tidemark.client.session.SessionOptions;
 import dev.tidemark.client.session.SnapshotPoint;
+import dev.tidemark.client.session.WaitQueue;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.GarbageOptions;
@@ -57,7 +57,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCore {
   private final Session session;
   private final RetryBudget retryBudget;
-  private final LoadQueue loadQueue;
+  private final WaitQueue loadQueue;
+  private final WaitQueue reservationQueue;
 
   /**
    * Starts to connect. From now on only {@code scheduler} uses {@code random} and writes to {@code
@@ -74,12 +75,20 @@ public final class ClientCore {
         new Session(
             options, scheduler, connector, random, cache, observer, LoadOperation::createPreload);
     retryBudget = new RetryBudget(session.counters.commits::sum, session::getNanos);
-    loadQueue = new LoadQueue(session.getNanos());
+    loadQueue = new WaitQueue("loads", Duration.ofMillis(5), session.getNanos());
+    // A healthy reservation may wait for several holders.
+    reservationQueue =
+        new WaitQueue("contended objects", Duration.ofMillis(200), session.getNanos());
     session.execute(session::start);
   }
 
-  public LoadQueue getLoadQueue() {
+  /** Returns the callers that wait for a load, or for the lease that a saturated link delays. */
+  public WaitQueue getLoadQueue() {
     return loadQueue;
+  }
+
+  public WaitQueue getReservationQueue() {
+    return reservationQueue;
   }
 
   /** Chooses the watermark as a snapshot, as soon as the client holds a lease. */

@@ -81,6 +81,10 @@ public final class ReservationPlan {
     return writtenOids.size() + checkedOids.size() + keyCount;
   }
 
+  public boolean isBatch() {
+    return batch;
+  }
+
   public long[] listFirstOids(int maxCount) {
     return LongStream.concat(writtenOids.longStream(), checkedOids.longStream())
         .limit(maxCount)

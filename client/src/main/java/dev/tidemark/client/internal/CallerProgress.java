@@ -8,7 +8,8 @@ package dev.tidemark.client.internal;
 public enum CallerProgress {
   NEW,
   HAS_READ,
-  HAS_LOADED;
+  HAS_LOADED,
+  HAS_RESERVED;
 
   private static final ThreadLocal<CallerProgress> CURRENT = ThreadLocal.withInitial(() -> NEW);
 

@@ -34,9 +34,6 @@ public final class OverloadLimiter {
   private static final int MIN_GROWTH_PERIOD_COUNT = 6;
   private static final long MIN_OVERLOADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** What the limit lets the queue add to the usual wait. */
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
   private static final int MIN_LIMIT = 4;
 
   /** Readers or writers are refused only if they cause this share of the work. */
@@ -45,8 +42,10 @@ public final class OverloadLimiter {
   /** The limit ends when the arrivals are below this share of what was served without it. */
   private static final double MAX_RECOVERED_SHARE = 0.8;
 
-  /** It also ends after this many periods without a refusal. */
+  /** It also ends after this many periods in which it refused at most this share of them. */
   private static final int MAX_UNUSED_PERIOD_COUNT = 10;
+
+  private static final double MAX_UNUSED_REFUSAL_SHARE = 0.05;
 
   /** The usual wait falls at once, but rises only by this factor a period. */
   private static final double USUAL_WAIT_DRIFT_FACTOR = 1.05;
@@ -89,6 +88,7 @@ public final class OverloadLimiter {
 
   private final String refusalMessage;
   private final long minBacklogCount;
+  private final long targetDelayNanos;
   private final LongSupplier queueLength;
   private final Kind readers = new Kind();
   private final Kind writers = new Kind();
@@ -111,14 +111,20 @@ public final class OverloadLimiter {
    *
    * @param waiterDescription says who waits for what, in the message of a refusal
    * @param minBacklogCount a shorter queue is no backlog
+   * @param targetDelay what the limit lets the queue add to the usual wait
    */
   public OverloadLimiter(
-      String waiterDescription, long minBacklogCount, LongSupplier queueLength, long nowNanos) {
+      String waiterDescription,
+      long minBacklogCount,
+      Duration targetDelay,
+      LongSupplier queueLength,
+      long nowNanos) {
     refusalMessage =
         "The client is overloaded: for seconds, ever more "
             + waiterDescription
             + ", so it refuses the excess transactions. Nothing was saved";
     this.minBacklogCount = minBacklogCount;
+    this.targetDelayNanos = targetDelay.toNanos();
     this.queueLength = queueLength;
     periodStartNanos = nowNanos;
   }
@@ -175,7 +181,7 @@ public final class OverloadLimiter {
       overloaded = false;
       clearGrowth();
     } else if (overloaded) {
-      overloaded = !detectRecovery(backlogCount, servedCount / periodNanos);
+      overloaded = !detectRecovery(arrivedCount, backlogCount, servedCount / periodNanos);
     } else {
       long absorbedCount = Math.max(0, arrivedCount - Math.max(0, backlogCount - lastBacklogCount));
       capacityPerNano = (capacityPerNano + absorbedCount / periodNanos) / 2;
@@ -216,8 +222,9 @@ public final class OverloadLimiter {
     growthPeriodCount = 0;
   }
 
-  private boolean detectRecovery(long backlogCount, double servedPerNano) {
-    unusedPeriodCount = refusalCount.sumThenReset() == 0 ? unusedPeriodCount + 1 : 0;
+  private boolean detectRecovery(long arrivedCount, long backlogCount, double servedPerNano) {
+    boolean unused = refusalCount.sumThenReset() <= MAX_UNUSED_REFUSAL_SHARE * arrivedCount;
+    unusedPeriodCount = unused ? unusedPeriodCount + 1 : 0;
     return unusedPeriodCount >= MAX_UNUSED_PERIOD_COUNT
         || (readers.arrivalsPerNano + writers.arrivalsPerNano
                 < MAX_RECOVERED_SHARE * capacityPerNano
@@ -226,7 +233,7 @@ public final class OverloadLimiter {
 
   private void setLimits(double servedPerNano) {
     // By Little's law, the queue has this length if each wait takes the target time.
-    long limit = MIN_LIMIT + (long) (servedPerNano * (usualWaitNanos + TARGET_DELAY_NANOS));
+    long limit = MIN_LIMIT + (long) (servedPerNano * (usualWaitNanos + targetDelayNanos));
     double minWork = MIN_LIMITED_SHARE * (readers.getOfferedWork() + writers.getOfferedWork());
     readers.limit = overloaded && readers.getOfferedWork() >= minWork ? limit : UNLIMITED;
     writers.limit = overloaded && writers.getOfferedWork() >= minWork ? limit : UNLIMITED;

@@ -12,7 +12,7 @@ import dev.tidemark.client.blocking.BlockingClient;
 import dev.tidemark.client.blocking.BlockingTransactions;
 import dev.tidemark.client.blocking.Listeners;
 import dev.tidemark.client.core.ScriptedConnection.Request;
-import dev.tidemark.client.session.LoadQueue;
+import dev.tidemark.client.session.WaitQueue;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Load;
 import java.time.Duration;
@@ -36,6 +36,13 @@ class OverloadedClientTest extends ScriptedSession {
             Request<Message> request = server.expect(Message.class);
             if (request.message() instanceof Load load) {
               replyOpen(new Request<>(request.id(), load), load.oids()[0], 5);
+            } else if (request.message() instanceof Message.Vote) {
+              long tid = core.getWatermark() + 1;
+              invalidate(tid, X);
+              server.reply(
+                  request, new Message.Conflict(new long[] {X}, new long[] {tid}, false, tid));
+            } else {
+              assertThat(request.message()).isNotInstanceOf(Message.Reserve.class);
             }
           }
         };
@@ -110,8 +117,22 @@ class OverloadedClientTest extends ScriptedSession {
   }
 
   @Test
+  void reservationBehindAGrowingQueueIsRefusedWithoutARequest() throws Exception {
+    overloadQueue(core.getReservationQueue());
+
+    runOnNewThread(
+        () ->
+            assertRefused(
+                () ->
+                    client.run(
+                        (Transaction transaction) -> {
+                          transaction.store(X, transaction.load(X));
+                        })));
+  }
+
+  @Test
   void shortageOfCpusRefusesAlsoACachedRead() throws Exception {
-    LoadQueue cpuQueue = new LoadQueue(scheduler.getNanos());
+    WaitQueue cpuQueue = new WaitQueue("a CPU", Duration.ZERO, scheduler.getNanos());
     overloadQueue(cpuQueue);
 
     runOnNewThread(
@@ -126,7 +147,7 @@ class OverloadedClientTest extends ScriptedSession {
   }
 
   /** Lets readers and writers arrive ten times faster than their loads end, for 4 s. */
-  private void overloadQueue(LoadQueue queue) {
+  private void overloadQueue(WaitQueue queue) {
     for (int period = 0; period < 8; period++) {
       for (int index = 0; index < 100; index++) {
         boolean readOnly = index % 2 == 0;

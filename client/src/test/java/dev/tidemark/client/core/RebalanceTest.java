@@ -59,7 +59,7 @@ class RebalanceTest extends ScriptedSession {
   void clientReturnsSoonToAServerThatOnlyLoadMadeAppearFar() {
     String busyAddress = server.getRemoteAddress();
     roundTrips.put(busyAddress, Duration.ofMillis(80));
-    welcomeProbe(findProbe(Duration.ofSeconds(4)), IDENTITY);
+    welcomeProbe(findProbe(Duration.ofSeconds(6)), IDENTITY);
     welcome(Verdict.RESUME, server.expect(Hello.class).message().position().tid());
     server.answerLastPing();
 

@@ -3,6 +3,7 @@ package dev.tidemark.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -19,7 +20,7 @@ class OverloadLimiterTest {
   private record Load(boolean readOnly, long startNanos, long replyNanos) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final LoadQueue queue = new LoadQueue(0);
+  private final WaitQueue queue = new WaitQueue("loads", Duration.ofMillis(5), 0);
   private final Queue<Load> unservedLoads = new ArrayDeque<>();
   private final Queue<Load> servedLoads = new ArrayDeque<>();
   private long nowNanos;
