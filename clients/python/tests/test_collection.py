@@ -235,6 +235,18 @@ def test_pack_keeps_its_days_if_the_servers_clock_has_jumped_too(deployment, mon
     assert has_object(deployment, oid)
 
 
+def test_pack_asks_a_server_that_the_agent_has_discovered(cluster):
+    oid = create_unlinked_object(cluster)
+    # Only a client with several addresses discovers others. The deployment reserves the second.
+    first_address = cluster.servers.split(",")[0]
+    cluster.servers = f"{first_address},127.0.0.1:{int(first_address.split(':')[1]) + 8}"
+    cluster.restart_agent()
+    with open_database(cluster, timeout=60) as database:
+        cluster.kill_server(0)
+        TransactionManager().run(lambda: database.pack(days=1), tries=5)
+    assert has_object(cluster, oid)
+
+
 def test_iterator_yields_nothing_after_its_stop(deployment):
     def list_serials(start, stop):
         return [each.tid for each in storage.iterator(start, stop)]

@@ -17,7 +17,6 @@ from tidemark_zodb.scans import PinnedSnapshot
 
 # ZODB's tests of storages pack to the present with a clock that gains a second for each reading.
 _PRESENT_AGE_SECONDS = 10
-_PRESENT_OFFSET_SECONDS = 300
 
 # The servers' samples of their running time err by 7%, and omit each restart.
 _RUNNING_TIME_FACTOR = 0.9
@@ -28,9 +27,7 @@ _logger = logging.getLogger(__name__)
 
 def find_pack_tid(pool: ConnectionPool, pack_seconds: float) -> int:
     age_seconds = time.time() - pack_seconds
-    offset_seconds = _measure_clock_offset(pool)
-    if age_seconds < _PRESENT_AGE_SECONDS and offset_seconds < _PRESENT_OFFSET_SECONDS:
-        offset_seconds = 0
+    offset_seconds = 0 if age_seconds < _PRESENT_AGE_SECONDS else _measure_clock_offset(pool)
     if offset_seconds > 1:
         _logger.warning(
             "This host's clock is %.0f s ahead of the servers', so the pack's time is moved back",
