@@ -255,8 +255,10 @@ final class Admission implements AdmissionQueue.Listener {
     DecodedRequest small = admitted.decoded();
     if (small != null) {
       locks = small.locks();
-      activate(small);
-      return;
+      if (!small.deltas().hasPendingWrites()) {
+        activate(small);
+        return;
+      }
     }
     decoding = true;
     boolean storesLocks = locks == null;
@@ -265,7 +267,10 @@ final class Admission implements AdmissionQueue.Listener {
         .loadExecutor()
         .execute(
             () -> {
-              Decoding result = decodeRequest(admitted, storesLocks, admittedFlow);
+              Decoding result =
+                  small != null
+                      ? new Decoding(small.withEncodedDeltas(context.environment().store()), null)
+                      : decodeRequest(admitted, storesLocks, admittedFlow);
               context.scheduler().execute(() -> onDecoded(result));
             });
   }
@@ -307,7 +312,7 @@ final class Admission implements AdmissionQueue.Listener {
     LockSet lockSet = result.locks();
     try {
       return new Decoding(
-          result.withoutLocks(),
+          result.withoutLocks().withEncodedDeltas(context.environment().store()),
           storesLocks && lockSet != null
               ? context.lockStorage().storeLocks(lockSet, admitted.size(), admittedFlow)
               : null);
@@ -319,6 +324,10 @@ final class Admission implements AdmissionQueue.Listener {
 
   private void onDecoded(Decoding result) {
     decoding = false;
+    if (request != null && request.decoded() != null) {
+      // A small request keeps its deltas while it is suspended.
+      request = request.withDecoded(result.decoded());
+    }
     if (result.storedLocks() != null) {
       storedLocks = result.storedLocks();
       locks = storedLocks.locks();

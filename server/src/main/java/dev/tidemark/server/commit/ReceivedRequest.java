@@ -66,6 +66,10 @@ record ReceivedRequest(
         });
   }
 
+  ReceivedRequest withDecoded(DecodedRequest result) {
+    return new ReceivedRequest(header, size, encoded, result, messageBytes, releaser);
+  }
+
   void release() {
     releaser.run();
   }

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
+import dev.tidemark.server.state.NodeCachingStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -47,7 +48,7 @@ public record DecodedRequest(
       Footprint footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
       WriteDeltas deltas =
-          WriteDeltas.encodeWrites(
+          WriteDeltas.selectWrites(
               footprint.loggedWrites(), clusterKind, context.state().get(), context.store());
       return new DecodedRequest(null, footprint, footprint.createLocks(context), deltas, heapBytes);
     }
@@ -64,6 +65,16 @@ public record DecodedRequest(
 
   public static DecodedRequest createRefused(Refused refusal) {
     return new DecodedRequest(refusal, null, null, WriteDeltas.NONE, 0);
+  }
+
+  /** Encodes the deltas that {@link #decode} has left, which may take milliseconds. */
+  public DecodedRequest withEncodedDeltas(NodeCachingStore store) {
+    if (footprint == null) {
+      return this;
+    }
+    WriteDeltas encoded =
+        deltas.encodeWrites(footprint.loggedWrites(), store, store.getWorkers().computations());
+    return new DecodedRequest(refusal, footprint, locks, encoded, heapBytes);
   }
 
   public DecodedRequest withoutLocks() {

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.validation;
 
+import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation.Delta;
@@ -10,18 +11,22 @@ import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.segment.DeltaCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of a vote that may be logged as differences from their objects' current versions
- * (journal/log-deltas.md). The thread that decodes the vote encodes them, before the vote has its
- * locks, and never waits for the disk. Immutable.
+ * (journal/log-deltas.md). They are selected when the vote is decoded, and encoded before it has
+ * its locks. Neither step waits for the disk. Immutable.
  */
 public final class WriteDeltas {
-  public static final WriteDeltas NONE = new WriteDeltas(List.of());
+  public static final WriteDeltas NONE = new WriteDeltas(IntList.of(), List.of());
 
   /** Below this stored size, the headers of a delta take most of the saving. */
   private static final int MIN_STORED_BYTES = 256;
@@ -35,26 +40,36 @@ public final class WriteDeltas {
   /** The other members would have to read an older base from the disk, to end its chain. */
   private static final long MAX_BASE_AGE_MICROS = TimeUnit.MINUTES.toMicros(10);
 
+  /** So few take about as long as the wake-up of another thread, so an event loop encodes them. */
+  private static final int MAX_INLINE_WRITE_COUNT = 4;
+
+  /** About half a millisecond. */
+  private static final int WRITES_PER_TASK = 48;
+
   /** Replaces the write at {@code index} while {@code baseTid} is its object's current TID. */
   private record Replacement(int index, long baseTid, Delta delta) {}
 
+  /** The indexes of the selected writes, until they are encoded. */
+  private final IntList pendingIndexes;
+
   private final List<Replacement> replacements;
 
-  private WriteDeltas(List<Replacement> replacements) {
+  private WriteDeltas(IntList pendingIndexes, List<Replacement> replacements) {
+    this.pendingIndexes = pendingIndexes;
     this.replacements = replacements;
   }
 
   /**
-   * Encodes what it can of the checked {@code writes}. A standalone server encodes none, since it
-   * has no peer that repairs a version whose base is damaged.
+   * Selects among the checked {@code writes}, and encodes them if they are few. A standalone server
+   * selects none, since it has no peer that repairs a version whose base is damaged.
    */
-  static WriteDeltas encodeWrites(
+  static WriteDeltas selectWrites(
       List<Write> writes, ClusterKind clusterKind, ReplicatedState state, StoreReader store) {
     if (clusterKind == ClusterKind.STANDALONE
         || state.getFormatLevel() < FormatLevels.RELEASE_0_5) {
       return NONE;
     }
-    List<Replacement> replacements = new ArrayList<>();
+    IntList indexes = new IntArrayList();
     long expandedBytes = 0;
     for (int index = 0; index < writes.size() && expandedBytes < MAX_EXPANDED_BYTES; index++) {
       Write write = writes.get(index);
@@ -62,20 +77,51 @@ public final class WriteDeltas {
       if (envelope == null || !isCandidate(write, envelope)) {
         continue;
       }
-      Version base = findBase(write.oid(), state, store);
-      if (base == null) {
-        continue;
-      }
-      if (write.readTid() > 0 && write.readTid() != base.startTid()) {
+      long currentTid = store.getCurrentTid(write.oid());
+      if (write.readTid() > 0 && write.readTid() != currentTid) {
         return NONE; // The vote will conflict.
       }
-      expandedBytes += Compression.getExpandedBytes(envelope);
-      Delta delta = DeltaCodec.encodeDelta(base, envelope);
-      if (delta != null) {
-        replacements.add(new Replacement(index, base.startTid(), delta));
+      if (currentTid > 0 && state.getLastTid() - currentTid < MAX_BASE_AGE_MICROS) {
+        indexes.add(index);
+        expandedBytes += Compression.getExpandedBytes(envelope);
       }
     }
-    return new WriteDeltas(replacements);
+    WriteDeltas selected = new WriteDeltas(indexes, List.of());
+    return indexes.size() <= MAX_INLINE_WRITE_COUNT
+        ? selected.encodeWrites(writes, store, ParallelLoop.SERIAL)
+        : selected;
+  }
+
+  /** Returns whether a thread other than an event loop should call {@link #encodeWrites}. */
+  public boolean hasPendingWrites() {
+    return !pendingIndexes.isEmpty();
+  }
+
+  /** Encodes those of the selected {@code writes} whose current versions are in memory. */
+  WriteDeltas encodeWrites(List<Write> writes, StoreReader store, ParallelLoop workers) {
+    if (!hasPendingWrites()) {
+      return this;
+    }
+    @Nullable Replacement[] results = new Replacement[pendingIndexes.size()];
+    workers.forEachIndex(
+        Math.ceilDiv(results.length, WRITES_PER_TASK),
+        taskIndex -> {
+          int end = Math.min(results.length, (taskIndex + 1) * WRITES_PER_TASK);
+          for (int position = taskIndex * WRITES_PER_TASK; position < end; position++) {
+            int index = pendingIndexes.getInt(position);
+            results[position] = encodeWrite(index, writes.get(index), store);
+          }
+        });
+    return new WriteDeltas(IntList.of(), Arrays.stream(results).filter(Objects::nonNull).toList());
+  }
+
+  private static @Nullable Replacement encodeWrite(int index, Write write, StoreReader store) {
+    Version base = store.loadIfResident(write.oid(), Version.OPEN - 1);
+    if (base == null) {
+      return null;
+    }
+    Delta delta = DeltaCodec.encodeDelta(base, Objects.requireNonNull(write.envelope()));
+    return delta == null ? null : new Replacement(index, base.startTid(), delta);
   }
 
   /** The servers' own objects stay whole, because apply and the validation load them. */
@@ -85,14 +131,6 @@ public final class WriteDeltas {
         && envelope.length >= MIN_STORED_BYTES
         && DeltaCodec.isEligible(envelope)
         && Compression.getExpandedBytes(envelope) <= MAX_COMPRESSION_RATIO * envelope.length;
-  }
-
-  /** Returns the current version of {@code oid} if it is recent and in memory. */
-  private static @Nullable Version findBase(long oid, ReplicatedState state, StoreReader store) {
-    long currentTid = store.getCurrentTid(oid);
-    return currentTid > 0 && state.getLastTid() - currentTid < MAX_BASE_AGE_MICROS
-        ? store.loadIfResident(oid, Version.OPEN - 1)
-        : null;
   }
 
   /**
