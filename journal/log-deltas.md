@@ -52,3 +52,40 @@ The servers' own objects, such as the access policy, stay whole, since apply loa
 **Found in the review:** an overwrite used to replace a damaged base. With deltas, an object that a server never loads stays damaged there, its chain cannot be merged, and all later segments of patches are kept
 until the scrubber's next pass, up to a week later. So a failed merge now reports the object, and `ChainRepairer` repairs it at once. That also covers the store's own deltas and the patches of nodes.
 
+## Measurements
+
+Three servers and 60 clients on five CPUs of a busy host: `vandel` with 150,000 objects at 0.4x, and `publishing` with 10,000 articles at 0.5x. Old (ecb90e44) and new (bd9f2bba) took turns, twice each, and every answer was checked.
+Bytes are KB a transaction, from each thread's `write_bytes` and each socket's `bytes_sent`, without the zeros that fill new log files. The host's load moved CPU times by a quarter, so only their ratio to the clients' means anything.
+
+| | `vandel`, old | New | `publishing`, old | New |
+|---|---|---|---|---|
+| Log | 12.6, 12.7 | 5.8, 6.1 | 4.0, 4.2 | 3.3, 3.5 |
+| Whole records; deltas and patches | 7.2; 0.4 | 2.8; 1.0 | 2.0, 2.3; 0.15 | 1.6; 0.11 |
+| All disk writes | 21.1, 21.1 | 10.6, 10.9 | 6.4, 6.8 | 5.2, 5.4 |
+| Sent between servers, with the forwarded votes | 10.0, 9.8 | 4.3, 4.8 | 2.2, 2.3 | 1.2, 1.2 |
+| Sent to clients | 23.9, 24.1 | 25.0, 25.5 | 5.5, 5.4 | 5.4, 5.4 |
+| Servers' CPU time, µs | 538, 435 | 556, 563 | 466, 476 | 608, 522 |
+| Clients' CPU time, µs | 406, 347 | 428, 412 | 290, 307 | 374, 338 |
+
+At these rates nearly every commit has a log write of its own, which is padded to 4 KiB: about 2 KB a transaction by calculation, against 0.35 at 4x. `publishing` edits an article within ten minutes of its creation here; a long-running site does so less often.
+
+| Deltas in a chain, one run each | Whole records and deltas, KB |
+|---|---|
+| 3 | 4.2 |
+| **4 to 12, by the base's size** | 3.7 |
+| 8 to 16 | 3.4 |
+
+On 32 quiet cores, with 2 million objects, one run each of c92ded15 and 88b9fa4c, which also has the paced merges. Cells are p50/p99 in ms:
+
+| | KB | Render | Edit | Re-index | CPU time of clients and servers, µs |
+|---|---|---|---|---|---|
+| 4x, old | 19.4 | 0.37/2.7 | 2.9/17 | 21/78 | 551 + 472 |
+| New | 8.1 | 0.40/3.7 | 2.9/8.9 | 30/79 | 603 + 491 |
+| 5x, old | 20.8 | 0.38/4.4 | 4.4/76 | 27/643 | 557 + 408 |
+| New | 8.0 | 0.52/8.1 | 4.4/16 | 42/135 | 581 + 444 |
+| 6x, old | 21.2 | 0.56/9.2 | 8.0/62 | 47/1,363 | 540 + 357 |
+| New | 7.8 | 1.17/40 | 13/70 | 169/3,144 | 536 + 385 |
+
+**A wrong guess:** we expected less CPU time, since one server encodes instead of three. But the stores had encoded only a tenth of the writes. Now most loads read a chain and send an uncompressed version, and the
+first version encoded every small vote on the primary's event loops, of which three servers on one host have two or three each. The disk's slow periods left the edits, and the renders became slower.
+
