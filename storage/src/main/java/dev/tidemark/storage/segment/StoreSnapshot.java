@@ -26,6 +26,9 @@ public final class StoreSnapshot implements AutoCloseable {
   private static final int LISTED_OID_COUNT = 4096;
   private static final int MAX_RANGE_OID_COUNT = 1 << 16;
 
+  /** After this many windows of one object, its walk starts at the current record again. */
+  private static final int MAX_WINDOW_END_COUNT = 4096;
+
   /** The kernel ignores the part of a prefetch that exceeds its readahead window. */
   private static final int MAX_PREFETCH_BYTES = 128 << 10;
 
@@ -234,6 +237,7 @@ public final class StoreSnapshot implements AutoCloseable {
 
   /** Returns false if the chunk is full before the object's last version. */
   private boolean addVersions(long oid, ChunkBuilder builder) {
+    Deque<Located> windowEnds = new ArrayDeque<>(0);
     while (true) {
       long tid = store.index.getTid(oid);
       long address = store.index.getAddress(oid);
@@ -245,7 +249,16 @@ public final class StoreSnapshot implements AutoCloseable {
         }
         continue;
       }
-      Window window = findWindow(oid, tid, address, builder.afterTid);
+      Located end = windowEnds.pollFirst();
+      Window window =
+          end == null
+              ? findWindow(oid, tid, address, Version.OPEN, builder.afterTid, windowEnds)
+              : findWindow(oid, tid, end.address(), end.endTid(), builder.afterTid, windowEnds);
+      if (end != null && (window.gap() != null || window.records().isEmpty())) {
+        // Only a walk from the current record can tell damage, or the end of the versions.
+        windowEnds.clear();
+        continue;
+      }
       if (window.gap() != null && store.index.getAddress(oid) != address) {
         continue;
       }
@@ -275,14 +288,20 @@ public final class StoreSnapshot implements AutoCloseable {
   }
 
   /**
-   * Walks from the current record back to the oldest needed version. It follows skip pointers, and
-   * returns the versions since the last of those, so a long history costs few reads a version.
+   * Walks from the record at {@code address} back to the oldest needed version. It follows skip
+   * pointers, and returns the versions since the last of those. The records that have them go to
+   * the front of {@code windowEnds}, so that the next walks are short.
    */
-  private Window findWindow(long oid, long currentTid, long address, long afterTid) {
+  private Window findWindow(
+      long oid,
+      long currentTid,
+      long address,
+      long endTid,
+      long afterTid,
+      Deque<Located> windowEnds) {
     Deque<Located> records = new ArrayDeque<>();
-    boolean hasNewer = false;
+    boolean hasNewer = endTid != Version.OPEN;
     long lowTid = Math.max(afterTid, floorTid);
-    long endTid = Version.OPEN;
     while (address != RecordAddress.NONE) {
       RecordHeader header = reader.readHeader(address, oid, endTid);
       // After a lost write, a reused file could hold an intact older record at the same offset.
@@ -302,10 +321,19 @@ public final class StoreSnapshot implements AutoCloseable {
         break;
       }
       RecordHeader older =
-          header.skipAddress() == RecordAddress.NONE || header.tid() <= lowTid
+          header.skipAddress() == RecordAddress.NONE
+                  || header.skipAddress() == header.previousAddress()
+                  || header.tid() <= lowTid
               ? null
               : reader.readHeader(header.skipAddress(), oid, header.tid());
       if (older != null && older.tid() > lowTid) {
+        // The current record may move, but a superseded one stays readable at its address.
+        if (endTid != Version.OPEN) {
+          windowEnds.addFirst(new Located(address, header, endTid));
+        }
+        if (windowEnds.size() > MAX_WINDOW_END_COUNT) {
+          windowEnds.removeLast();
+        }
         records.clear();
         hasNewer = true;
         address = header.skipAddress();

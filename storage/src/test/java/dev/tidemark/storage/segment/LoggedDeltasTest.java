@@ -12,13 +12,17 @@ import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.ChangeSet;
+import dev.tidemark.storage.CopiedVersion;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.Patch;
+import dev.tidemark.storage.segment.StoreSnapshot.Chunk;
+import dev.tidemark.storage.segment.StoreSnapshot.Cursor;
 import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +100,32 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
     assertLoadIsDamaged(tid);
     assertThat(blockingReadCount).isLessThanOrEqualTo(2 * (Patch.MAX_CHAIN_LENGTH + 2));
     assertRepairResumesChain();
+  }
+
+  @Test
+  void aCopyOfALongHistoryTakesFewReadsForEachVersion() {
+    int versionCount = 3000;
+    while (store.getLastTid() < versionCount) {
+      applyDelta();
+    }
+    reopenStore();
+    List<CopiedVersion> versions = new ArrayList<>();
+
+    try (StoreSnapshot snapshot = store.openSnapshot(0, versionCount, Long.MAX_VALUE)) {
+      for (Cursor cursor = new Cursor(0, 0); cursor != null; ) {
+        Chunk chunk = snapshot.readChunk(cursor, OID + 1, 0, 1 << 20);
+        versions.addAll(chunk.versions());
+        cursor = chunk.next();
+      }
+    }
+
+    assertThat(blockingReadCount).isBetween(versionCount, 8 * versionCount);
+    assertThat(versions).hasSize(versionCount);
+    for (int tid = 1; tid <= versionCount; tid++) {
+      CopiedVersion.Whole version = (CopiedVersion.Whole) versions.get(tid - 1);
+      assertThat(version.tid()).isEqualTo(tid);
+      assertThat(Compression.expand(version.envelope())).isEqualTo(expand(model.load(OID, tid)));
+    }
   }
 
   @Test
