@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.Message.Abort;
 import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Barrier;
+import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Refused;
 import dev.tidemark.protocol.Message.Saved;
+import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -138,9 +142,9 @@ class LoggedDeltaTest {
     assertStoredRevision(OID, 2);
   }
 
-  /** Those of 500 fit one entry only as deltas, and those of 4,000 are staged. */
+  /** A vote of 20 stays decoded, one of 500 fits an entry only as deltas, and 4,000 are staged. */
   @ParameterizedTest
-  @ValueSource(ints = {500, 4000})
+  @ValueSource(ints = {20, 500, 4000})
   void aLargeCommitHasDeltasForAtMost4MiB(int objectCount) {
     long[] oids = LongStream.range(2, 2 + objectCount).toArray();
     long createTid = client.commit(createWrites(oids, Write.CREATE, 0));
@@ -151,6 +155,35 @@ class LoggedDeltaTest {
     int envelopeBytes = createWrite(OID, 0, 0).envelope().length;
     assertThat(appliedDeltas).hasSize(Math.min(objectCount, Math.ceilDiv(4 << 20, envelopeBytes)));
     LongStream.of(oids).forEach(oid -> assertStoredRevision(oid, 1));
+  }
+
+  @Test
+  void aVoteThatIsAbortedWhileItsDeltasAreEncodedLeavesNothing() {
+    long[] oids = LongStream.range(2, 22).toArray();
+    long createTid = client.commit(createWrites(oids, Write.CREATE, 0));
+    addMembers(FormatLevels.RELEASE_0_5);
+    Vote vote = client.createVote(false, 0, new long[0], createWrites(oids, createTid, 1));
+    afterNextLoad = () -> client.deliver(new Abort(vote.commitId()));
+
+    assertThat(client.call(vote)).isInstanceOf(Refused.class);
+
+    client.commit(createWrites(oids, createTid, 2));
+    assertThat(appliedDeltas).hasSize(oids.length);
+    LongStream.of(oids).forEach(oid -> assertStoredRevision(oid, 2));
+  }
+
+  @Test
+  void aVoteKeepsItsDeltasUntilItsFinish() {
+    long[] oids = LongStream.range(2, 22).toArray();
+    long createTid = client.commit(createWrites(oids, Write.CREATE, 0));
+    addMembers(FormatLevels.RELEASE_0_5);
+    Vote vote = client.createVote(false, 0, new long[0], createWrites(oids, createTid, 1));
+    assertThat(client.call(vote)).isInstanceOf(Voted.class);
+    resident = false;
+
+    assertThat(client.call(new Finish(vote.commitId(), 0))).isInstanceOf(Saved.class);
+
+    assertThat(appliedDeltas).hasSize(oids.length);
   }
 
   @Test
