@@ -10,7 +10,7 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
-import dev.tidemark.server.state.NodeCachingStore;
+import dev.tidemark.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -68,12 +68,11 @@ public record DecodedRequest(
   }
 
   /** Encodes the deltas that {@link #decode} has left, which may take milliseconds. */
-  public DecodedRequest withEncodedDeltas(NodeCachingStore store) {
+  public DecodedRequest withEncodedDeltas(StoreReader store) {
     if (footprint == null) {
       return this;
     }
-    WriteDeltas encoded =
-        deltas.encodeWrites(footprint.loggedWrites(), store, store.getWorkers().computations());
+    WriteDeltas encoded = deltas.encodeWrites(footprint.loggedWrites(), store);
     return new DecodedRequest(refusal, footprint, locks, encoded, heapBytes);
   }
 

@@ -1,8 +1,6 @@
 package dev.tidemark.server.commit.validation;
 
-import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Compression;
-import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -14,11 +12,9 @@ import dev.tidemark.storage.segment.DeltaCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of a vote that may be logged as differences from their objects' current versions
@@ -42,9 +38,6 @@ public final class WriteDeltas {
 
   /** So few take about as long as the wake-up of another thread, so an event loop encodes them. */
   private static final int MAX_INLINE_WRITE_COUNT = 4;
-
-  /** About half a millisecond. */
-  private static final int WRITES_PER_TASK = 48;
 
   /** Replaces the write at {@code index} while {@code baseTid} is its object's current TID. */
   private record Replacement(int index, long baseTid, Delta delta) {}
@@ -88,7 +81,7 @@ public final class WriteDeltas {
     }
     WriteDeltas selected = new WriteDeltas(indexes, List.of());
     return indexes.size() <= MAX_INLINE_WRITE_COUNT
-        ? selected.encodeWrites(writes, store, ParallelLoop.SERIAL)
+        ? selected.encodeWrites(writes, store)
         : selected;
   }
 
@@ -98,39 +91,23 @@ public final class WriteDeltas {
   }
 
   /** Encodes those of the selected {@code writes} whose current versions are in memory. */
-  WriteDeltas encodeWrites(List<Write> writes, StoreReader store, ParallelLoop workers) {
+  WriteDeltas encodeWrites(List<Write> writes, StoreReader store) {
     if (!hasPendingWrites()) {
       return this;
     }
-    @Nullable Replacement[] results = new Replacement[pendingIndexes.size()];
-    workers.forEachIndex(
-        Math.ceilDiv(results.length, WRITES_PER_TASK),
-        taskIndex -> {
-          int end = Math.min(results.length, (taskIndex + 1) * WRITES_PER_TASK);
-          for (int position = taskIndex * WRITES_PER_TASK; position < end; position++) {
-            int index = pendingIndexes.getInt(position);
-            results[position] = encodeWrite(index, writes.get(index), store);
-          }
-        });
-    return new WriteDeltas(IntList.of(), Arrays.stream(results).filter(Objects::nonNull).toList());
-  }
-
-  private static @Nullable Replacement encodeWrite(int index, Write write, StoreReader store) {
-    Version base = store.loadIfResident(write.oid(), Version.OPEN - 1);
-    if (base == null) {
-      return null;
+    List<Replacement> encoded = new ArrayList<>(pendingIndexes.size());
+    for (int index : pendingIndexes.toIntArray()) {
+      Write write = writes.get(index);
+      Version base = store.loadIfResident(write.oid(), Version.OPEN - 1);
+      if (base == null) {
+        continue;
+      }
+      Delta delta = DeltaCodec.encodeDelta(base, Objects.requireNonNull(write.envelope()));
+      if (delta != null) {
+        encoded.add(new Replacement(index, base.startTid(), delta));
+      }
     }
-    Delta delta = DeltaCodec.encodeDelta(base, Objects.requireNonNull(write.envelope()));
-    return delta == null ? null : new Replacement(index, base.startTid(), delta);
-  }
-
-  /** The servers' own objects stay whole, because apply and the validation load them. */
-  private static boolean isCandidate(Write write, byte[] envelope) {
-    return write.readTid() != Write.CREATE
-        && write.oid() < Limits.END_CLIENT_OID
-        && envelope.length >= MIN_STORED_BYTES
-        && DeltaCodec.isEligible(envelope)
-        && Compression.getExpandedBytes(envelope) <= MAX_COMPRESSION_RATIO * envelope.length;
+    return new WriteDeltas(IntList.of(), encoded);
   }
 
   /**
