@@ -48,8 +48,25 @@ the sequence; otherwise a test that forces a conflict in each iteration would do
 | After | 2.3; 3 | 9.3% | 0 |
 | After, each retry on another thread | 2.4; 3 | 11% | 0 |
 
+On 32 quiet cores, with three servers, 334,000 objects and 4x, one run each, all checked. The first two ran on one host, and the others on another, with a longer warm-up.
+
+| Commit | p99 of render / edit / re-index, ms | Re-index attempts | Failed transactions |
+|---|---|---|---|
+| Before (c92ded15) | 933 / 869 / 10,019 | 38 | 4,773 |
+| After, with deltas in the log | 16 / 48 / 7,897 | 4.1 | 4 |
+| After, without those deltas (ecb90e44) | 9.7 / 100 / 1,197 | 2.9 | 1 |
+| After, with them (bd9f2bba) | 9.0 / 35 / 2,339 | 3.1 | 0 |
+| The same with `run` instead of plain retries | 9.4 / 46 / 2,716 | 2.1 | 48 |
+
+**Retries no longer take other transactions down, but the re-index p99 misses the aim of 250 ms.** `run` misses it too, and the prototype's 168 ms was not reproduced.
+
 ## What remains
 
+- **The queue of reservations saturates.** By calculation, two re-indexes of 256 nodes among these objects share 2.8 on average, so about nine pairs in ten are serial. At 48 a
+  second, each may hold its locks for 21 ms at most, and for much less if the queue is to stay short. With 2 million objects a whole re-index takes 20 ms at the median, and 31 ms with deltas in
+  the log, which the primary encodes while the reservation is held. The hold itself was not measured.
+- Two candidates were tried in one run, which had 5.5 cores of steal time and so showed nothing: at most 64 KiB of deltas for a vote with a reservation, and the
+  [larger overtake limit](reservations.md#re-indexes-that-overlap). Neither is in the product.
 - A retry on another thread after a backoff above 100 ms gets no reservation, and neither does a ZODB attempt above 2 s. Zope's
   publisher can sleep for seconds between attempts. The storage would have to tell the agent when a retry begins.
 - `PlainRetryTest` and `test_retries.py` cover the rules.
