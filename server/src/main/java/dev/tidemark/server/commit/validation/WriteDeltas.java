@@ -1,6 +1,7 @@
 package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.protocol.Compression;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
@@ -108,6 +109,15 @@ public final class WriteDeltas {
       }
     }
     return new WriteDeltas(IntList.of(), encoded);
+  }
+
+  /** The servers' own objects stay whole, because apply and the validation load them. */
+  private static boolean isCandidate(Write write, byte[] envelope) {
+    return write.readTid() != Write.CREATE
+        && write.oid() < Limits.END_CLIENT_OID
+        && envelope.length >= MIN_STORED_BYTES
+        && DeltaCodec.isEligible(envelope)
+        && Compression.getExpandedBytes(envelope) <= MAX_COMPRESSION_RATIO * envelope.length;
   }
 
   /**
