@@ -59,7 +59,7 @@ The primary sheds the waiters for a lock only while 8 clients wait. With four JV
 | Two queues | 1,820 to 2,250 | 370 to 4,700 | 8.2 s |
 | A third queue for reservations, with a target of 5 ms | 1,950 to 2,840 | 24 to 29, from 20 s on | 0.4 s |
 
-That target also refused half of the publishes at 2x, once the compilers' warm-up had started the limit, although the cluster could serve them all. So it is 200 ms, and a limit that refuses at most 5% ends.
+That target also refused half of the publishes at 2x, once the compilers' warm-up had started the limit, although the cluster could serve them all. So it is 200 ms, and a limit that refuses at most 5% ends. With both, a busier host gave 2,070 to 2,580 commits a second, and 0.5 s to drain.
 A limit on all writers by their waits for commits was rejected: the few contended transactions would fill it, and get the unrelated ones refused.
 
 ## Measurements
@@ -68,20 +68,32 @@ A limit on all writers by their waits for commits was rejected: the few contende
 
 | Code | Peak, commits a second | Commits; loads, of the peak | Commits a second, each 5 s | Drained after |
 |---|---|---|---|---|
-| c92ded15 | 3,284 | 21%; 35% | 2,347, then 286 to 726 | 20.4 s |
 | 3051bf21, two queues | 3,312 | 92%; 92% | 3,275, 2,322, 2,663, then 2,759 to 3,375 | 1.1 s |
+| c92ded15 | 3,284 | 21%; 35% | 2,347, then 286 to 726 | 20.4 s |
+| 71a1b0fd | 2,673 | 98%; 94% | From 2,044 to 2,937 | 1.1 s |
+| c92ded15 | 3,352 | 22%; 37% | 2,628, then 267 to 878 | 12.9 s |
+| 71a1b0fd | 2,960 | 104%; 100% | 3,105, 2,400, 2,298, then 2,954 to 3,391 | 1.1 s |
 
-Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 commits and 1,250 renders a second. The overload is 0.9x, for 40 s in the first two rows and 60 s in the last.
+The rows ran in this order. Other work on the host lowered two of the new peaks; of the best peak, those runs kept 78 and 92%. While only writes were offered at 4.5x, no render failed,
+but their p99 was 246 ms, in the same JVM.
+
+[`LongQueues`](../experiments/overload/README.md) makes long queues that are no overload, with one client. Nothing failed in a burst of 200,000 readers that took 10 s, with 30,000 at a time,
+with bodies that block for 6 s, with 5,000 writers of one counter, or when all servers were killed and restarted under 3,300 arrivals a second.
+
+Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 commits and 1,250 renders a second. The overload is 0.9x, for 40 s in the first two rows and 60 s in the others. The new code also has other changes of this release.
 
 | Code | Commits a second | Renders a second, at the end | Most clients on one server | Handovers; degraded | Drained after |
 |---|---|---|---|---|---|
 | c92ded15 | 76 to 634 | 900 | 90 of 90, and over 75 for 50 s | 1; 4 | 33 s |
 | Health checks only | 121 to 453 | 1,170 | 90 for one sample, then 45 | 0; 0 | 31 s |
-| With the limiters | 297 to 536 | 2,030 | 55 | 0; 0 | 7.3 s |
+| With two queues | 297 to 536 | 2,030 | 55 | 0; 0 | 7.3 s |
+| 71a1b0fd | 273 to 573, with a mean of 404 | 1,320 | 61 | 0; 1 | 7.2 s |
 
 ## What stands in the way
 
 - **Replication has no priority on the primary's link.** Its two connections share it equally with the clients'. In the 3 s before the limit starts, a long queue in the link stalls the standbys' leases,
-  and their clients move. Afterwards, clients whose own backlog is small or constant keep a queue there, so edits took 2 to 3 s. Pacing the primary's replies by the delay of its log messages would address both.
+  and their clients move. Afterwards, clients whose own backlog is small or constant keep a queue there, so edits took 1 to 4 s, and one standby had almost no clients until the overload ended. Pacing the primary's replies by the delay of its log messages would address both.
 - The first 3 s of an overload build a backlog, and goodput dips for about 5 s while it drains.
+- Beside four batch jobs, with 256 MiB of heap and 0.3x on six CPUs, 0.66% of the fleet's transactions failed (bug 984). All were updates of the hot node, which the primary shed.
+  Probably the jobs lengthen each of its serial commits until 50 a second no longer fit.
 - Under a shortage of CPUs, a refused transaction still costs its thread and an exception.
