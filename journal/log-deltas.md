@@ -22,7 +22,7 @@ The constraint: **the primary must not be able to log an entry that a server can
 
 ## Design
 
-1. `WriteDeltas` encodes on the thread that decodes the vote: an event loop, or a load thread for a large vote. It takes only a base that is in memory. `DeltaCodec.encodeDelta` decodes
+1. `WriteDeltas` encodes before the vote has its locks: up to four deltas on the event loop that decodes it, and more on a load thread. It takes only a base that is in memory. `DeltaCodec.encodeDelta` decodes
    each result and compares it with the client's bytes.
 2. When the vote is proposed, it holds its locks. A delta is used only if its base's TID is still the object's current one; otherwise the whole version is logged.
 3. The log holds it as a write whose envelope has the kind `PATCH`, as it holds map operations. So the entry's layout, staging and the log's files are unchanged.
@@ -89,3 +89,29 @@ On 32 quiet cores, with 2 million objects, one run each of c92ded15 and 88b9fa4c
 **A wrong guess:** we expected less CPU time, since one server encodes instead of three. But the stores had encoded only a tenth of the writes. Now most loads read a chain and send an uncompressed version, and the
 first version encoded every small vote on the primary's event loops, of which three servers on one host have two or three each. The disk's slow periods left the edits, and the renders became slower.
 
+The deltas alone (ecb90e44 against bd9f2bba, one pair) are both the gain and that regression. At 5x: 20.1 and 8.2 KB; render p99 3.7 and 7.2 ms; edit p99 55 and 22; re-index p50 25 and 39; round trips 2.76 and 2.93.
+
+| Tried against the regression | Result | Kept |
+|---|---|---|
+| Votes with over four deltas are encoded on a load thread; a load copies its bytes once, not once for each delta | One run on 32 cores at 5x, on a host that was probably slower: render p99 11.8 ms, re-index p50 42, 7.1 KB. **No gain is shown** | Yes: a vote could occupy an event loop for about a millisecond |
+| A re-index is encoded by several threads | In the same run; its p50 did not fall | No |
+| Chains of 2 to 6; compressed replies | Those runs had 4 cores of steal time, and say nothing | No |
+| The ranking of popular objects counts a delta's compressed size. It had counted the expanded one, so fewer objects fitted a selection, and those above 32 KiB were no longer pushed | On five CPUs, round trips were 2.76 without deltas, and 2.77 both before and after this change, so that setup does not show the effect. Not run on 32 cores | Yes, as a correction |
+
+## What stands in the way
+
+- **The render p99 at 5x is above its limit, and the cause is not attributed.** Clients receive more bytes, since a chain loads uncompressed (15.7 and 19.7 KB a transaction with caches of 16 MiB), and their CPU time rose more than the servers'.
+  Next, on a quiet host: compressed replies, merging the chains that are read, and more event loops.
+- Objects above 64 KiB are logged and stored whole: about 1.3 KB a transaction, by calculation.
+- Votes reach the primary whole.
+- With data far larger than memory, few bases are under ten minutes old, so little is saved. That was not measured.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `LoggedDeltasTest`, `LoggedDeltaTest`, `ChainRepairerTest`, `DamagedBaseTest` | They fail for eight planted bugs: no check of the base's TID at the proposal, of the level, of the cluster's kind, of the base's age or of the result's checksum, and three omitted steps of the repair |
+| The store's random tests of merges, compaction, crashes and copies | Three commits in four now have logged deltas |
+| Simulation: 30% of the runs have objects whose versions share 300 to 900 bytes, and failing disks damage their bases | 16,550 seeds with 188,000 applied deltas gave no loss, wrong answer or stopped server. Five made no progress. In four, the simulator kept a slow link's rate for its backlog after the fault, which is fixed. In one, such objects exceeded a pool of 4 KiB for all connections, which remains |
+| Recorded histories of server processes under kills, partitions, damaged records, lost disks and restores; one with a rolling upgrade from 0.4 under its clients | No violation that involves deltas |
+| A tester | [Bug 1170](bugs/bug-1170-copy-of-deltas-is-quadratic.md). The review had asked whether each reader of the skip address stays correct, but not what it costs |

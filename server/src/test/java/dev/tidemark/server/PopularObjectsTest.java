@@ -3,6 +3,7 @@ package dev.tidemark.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.base.HeapShare;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.AllocateOids;
@@ -67,6 +68,29 @@ class PopularObjectsTest {
     assertThat(push.versions().getFirst().startTid()).isEqualTo(tid);
     assertThat(listVersions(readers.getLast()).getFirst()).isSameAs(push.versions().getFirst());
     assertThat(listVersions(writer)).isEmpty();
+  }
+
+  @Test
+  void objectThatIsStoredAsADeltaCountsWithItsCompressedSize() {
+    byte[] data = new byte[40_000];
+    for (int offset = 0; offset < data.length / 2; offset++) {
+      data[offset] = (byte) random.nextInt();
+    }
+    for (int revision = 0; revision < 3; revision++) {
+      if (revision == 2) {
+        reportReads(2, _ -> repeatOid(HOT_OID, 10));
+      }
+      data[0]++;
+      byte[] envelope = Compression.compress(Envelope.encode(data, new long[0]));
+      writer.commit(new Write(HOT_OID, Write.BLIND, envelope));
+      server.scheduler.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(server.store.load(HOT_OID, writer.watermark).envelope())
+        .as("a delta loads expanded")
+        .hasSizeGreaterThan(data.length);
+    assertThat(listAnnouncedOids(readers.getFirst())).containsExactly(HOT_OID);
+    assertThat(listVersions(readers.getFirst())).extracting(Version::oid).containsExactly(HOT_OID);
   }
 
   @Test

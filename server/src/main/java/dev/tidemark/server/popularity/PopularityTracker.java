@@ -2,6 +2,7 @@ package dev.tidemark.server.popularity;
 
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.concurrent.Scheduler;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.InvalidationRecords;
 import dev.tidemark.protocol.Message.Invalidations;
 import dev.tidemark.protocol.Message.ReadReport;
@@ -170,10 +171,11 @@ public final class PopularityTracker {
       }
       long sizeBytes = store.estimateLoadBytes(oid, Long.MAX_VALUE);
       if (sizeBytes > PushFeed.MAX_OBJECT_BYTES) {
-        // The estimate of a patched version is only an upper bound.
+        // The estimate of a patched version is only an upper bound. It loads expanded, but pushes
+        // and full caches hold it compressed.
         Version version = store.loadIfResident(oid, tail.getLastTid());
         byte[] envelope = version == null ? null : version.envelope();
-        sizeBytes = envelope == null ? sizeBytes : envelope.length;
+        sizeBytes = envelope == null ? sizeBytes : Compression.compressIfPlain(envelope).length;
       }
       return sizeBytes > PushFeed.MAX_OBJECT_BYTES
           ? ReaderGroup.UNRANKABLE

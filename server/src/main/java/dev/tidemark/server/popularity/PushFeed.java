@@ -129,10 +129,13 @@ final class PushFeed {
     remainingLoadCount--;
     Version version = loadVersion(oid, tid);
     byte[] envelope = version == null ? null : version.envelope();
-    if (version == null || envelope == null || envelope.length > MAX_OBJECT_BYTES) {
+    if (version == null || envelope == null) {
       return;
     }
     byte[] compressed = Compression.compressIfPlain(envelope);
+    if (compressed.length > MAX_OBJECT_BYTES) {
+      return;
+    }
     Node node =
         new Node(
             new Version(oid, tid, version.endTid(), compressed),
