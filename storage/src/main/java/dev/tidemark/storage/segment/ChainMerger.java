@@ -1,5 +1,6 @@
 package dev.tidemark.storage.segment;
 
+import dev.tidemark.base.RepeatFilter;
 import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Replaces chains of patches with whole records of the same version. The {@link MergeScheduler}
  * does that to free the oldest segments of patches, which also returns an object that is no longer
  * written to one read. The chain of a node that leaves the server's cache is merged at once, so
- * that a cold node takes at most two reads (M10). Thread-safe.
+ * that a cold node takes at most two reads (M10). So is that of an object which is read more often
+ * than written, since a load of a whole record is several times cheaper. Thread-safe.
  */
 final class ChainMerger {
   /** The most chains that one call of {@link #hasSpaceForBatch} covers. */
@@ -32,6 +34,9 @@ final class ChainMerger {
 
   private static final int CHAINS_PER_WORKER_TASK = 8;
 
+  /** The filter remembers about as many versions as one segment has small deltas. */
+  private static final int SEGMENT_BYTES_PER_READ = 128;
+
   /** Further requests are ignored, and their chains merged when they are old. */
   private static final int MAX_REQUEST_COUNT = 1 << 16;
 
@@ -41,6 +46,7 @@ final class ChainMerger {
 
   private final StoreState store;
   private final ParallelLoop workers;
+  private final RepeatFilter repeatedReads;
 
   /** Guarded by itself. */
   private final LongLinkedOpenHashSet requestedOids = new LongLinkedOpenHashSet();
@@ -51,10 +57,20 @@ final class ChainMerger {
     this.workers = workers;
     this.store = store;
     this.reader = reader;
+    repeatedReads = new RepeatFilter(store.settings.minSegmentBytes() / SEGMENT_BYTES_PER_READ);
+  }
+
+  /** Requests a merge at the second recent read of a plain object's current delta. */
+  void recordRead(long oid, long tid) {
+    if (RecordAddress.isPatch(store.index.getAddress(oid))
+        && isPlainObject(oid)
+        && repeatedReads.recordRead(oid, tid)) {
+      requestMerge(oid);
+    }
   }
 
   void requestMerge(long oid) {
-    if (hasLongChain(oid)) {
+    if (isWorthMerging(oid)) {
       synchronized (requestedOids) {
         if (requestedOids.size() < MAX_REQUEST_COUNT) {
           requestedOids.add(oid);
@@ -63,8 +79,12 @@ final class ChainMerger {
     }
   }
 
-  private boolean hasLongChain(long oid) {
-    return RecordAddress.getChainLength(store.index.getAddress(oid)) > 1;
+  private boolean isWorthMerging(long oid) {
+    return RecordAddress.getChainLength(store.index.getAddress(oid)) > (isPlainObject(oid) ? 0 : 1);
+  }
+
+  private boolean isPlainObject(long oid) {
+    return store.index.getKind(oid).isObject();
   }
 
   /** Merges the next requested chains, and returns whether there were any. */
@@ -75,11 +95,16 @@ final class ChainMerger {
         oids.add(requestedOids.removeFirstLong());
       }
     }
-    oids.removeIf((long oid) -> !hasLongChain(oid));
+    oids.removeIf((long oid) -> !isWorthMerging(oid));
     if (oids.isEmpty() || !hasSpaceForBatch()) {
       return false;
     }
+    // An evicted node's chain may be long, but that of an object which was just read is cheap.
+    LongList objectOids = new LongArrayList(oids);
+    objectOids.removeIf((long oid) -> !isPlainObject(oid));
+    oids.removeIf(this::isPlainObject);
     mergeChainsInParallel(oids);
+    mergeChains(objectOids);
     return true;
   }
 

@@ -143,6 +143,10 @@ final class Maintenance implements AutoCloseable {
     return true;
   }
 
+  void recordCurrentRead(long oid, long tid) {
+    merger.recordRead(oid, tid);
+  }
+
   void requestChainMerge(long oid) {
     merger.requestMerge(oid);
   }

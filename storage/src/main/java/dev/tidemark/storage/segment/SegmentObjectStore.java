@@ -290,7 +290,12 @@ public final class SegmentObjectStore implements ObjectStore {
 
   @Override
   public @Nullable Version loadIfResident(long oid, long snapshotTid) {
-    return reader.readVersion(oid, snapshotTid, false);
+    Version version = reader.readVersion(oid, snapshotTid, false);
+    // A read without a snapshot is that of a vote, which is about to replace the version.
+    if (version != null && version.endTid() == Version.OPEN && snapshotTid < Version.OPEN - 1) {
+      maintenance.recordCurrentRead(oid, version.startTid());
+    }
+    return version;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.Put;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.testing.MemoryDisk;
 import dev.tidemark.tree.NodeLimits;
 import java.io.IOException;
@@ -66,6 +67,22 @@ final class MergeSchedulerTest extends RandomCommitsFixture {
     }
     assertThat(countChains()).isZero();
     assertAllVersionsMatch(0);
+  }
+
+  @Test
+  void onlyAVersionThatSnapshotsReadTwiceIsMergedEarly() {
+    long lastTid = store.getLastTid();
+    for (int count = 0; count < 2; count++) {
+      assertThat(store.loadIfResident(1, lastTid)).isNotNull();
+      assertThat(store.loadIfResident(2, Version.OPEN - 1)).isNotNull();
+      assertThat(store.loadIfResident(3, store.getLastTid())).isNotNull();
+      updateObject(3);
+    }
+    runMaintenance();
+
+    assertThat(store.estimateLoadBytes(1, lastTid)).isLessThan(2L * OBJECT_BYTES);
+    assertThat(countChains()).isEqualTo(OBJECT_COUNT - 1);
+    assertAllVersionsMatch(lastTid);
   }
 
   @Test
