@@ -3,7 +3,7 @@
 ## The problem
 
 `vandel` on three servers missed 4x on the disk, at 21 KB a transaction. A prototype with deltas from 512 bytes removed the disk's
-slow periods, and then stalled edits for up to 1.5 s, during 40 s, ten minutes into the load. Release 0.4's code does so too: at 3x
+slow periods, and then stalled edits for up to 1.5 s, during 40 s, ten minutes into the load. The code before this work stalled too: at 3x
 on 32 cores, the edit p99 of single periods reached 3.1 s at about 600 s, log writes took 115 to 386 ms, and the writes rose from
 21.4 to 25.6 KB a transaction. That run had two cores of steal time.
 
@@ -101,7 +101,20 @@ copies each byte once. In µs of CPU time, two alternated runs each:
 | Each version | 0.9, 1.2 | 6.6, 5.5 | 2.7, 2.2 | 19.0, 16.6 | 36.5, 35.1 |
 | One copy | 1.0, 0.8 | 5.4, 5.7 | 2.4, 2.5 | 12.1, 13.0 | 21.2, 21.2 |
 
-READS
+That did not remove the regression: one run at 5x on another host, with the primary's encoding also moved off the event loops, had a render
+p99 of 11.8 ms. A version with deltas also reaches the client uncompressed, so two more changes were tried, on three servers on five busy cores:
+
+| At 0.6x to 0.8x, one run in each of three configurations | Render median, ms | Servers' event loops, cores (first configuration) | Round trips a transaction |
+|---|---|---|---|
+| Before logged deltas | not run, 0.32, 0.31 | | not run, 3.22, 2.43 |
+| Neither change | 0.31, 0.32, 0.27 | 0.71 | 2.97, 3.20, 2.43 |
+| Compress each load of a chain (`experiments/speed-candidates/compress-loads.patch`) | 0.29, 0.32, 0.35 | 0.76 | 2.95, 3.20, 2.42 |
+| **Merge a chain whose version is read twice** | 0.27, 0.28, 0.26 | 0.64, and 0.05 for the merger | 2.93, 3.19, 2.43 |
+
+The merge was kept, since it takes work off the event loops. It costs 1.3 KB a transaction with 100,000 objects, and 0.4 KB with 2 million.
+**Its effect on the p99 at full size is not measured:** both runs there had about four cores of steal time. We guessed that uncompressed
+replies shrink the clients' caches, because full-size runs had 2 to 9% more round trips with logged deltas. These small runs show no such
+difference, and neither change lowered the count at full size. **That cause is unknown.**
 
 ## Merges of sorted runs
 
@@ -111,7 +124,7 @@ that fails early is what refuses the writes of a damaged map.
 
 ## What stands in the way
 
-Three servers ran 0.4x with 200,000 objects for 12 minutes, with the default age, before the last three changes. Every limit held, the
+Three servers ran 0.4x with 200,000 objects for 12 minutes, with the default age, before the changes to index renewals and to loads. Every limit held, the
 longest commit gap was 159 ms, at a slow log write of the shared disk, and the checker found no violation. In the last minute the stores
 wrote 7.6 KB a transaction: 3.0 whole versions, 2.5 merges and compaction, 1.2 checkpoints and 0.9 deltas. That is 2.9 more than in the
 first minutes, so **a five-minute figure understates the steady state.**
