@@ -32,6 +32,9 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Admitting commits by memory](commit-memory.md) (superseded by the spool)
 - [Validating keys](key-validation.md)
 - [Reservations](reservations.md)
+- [Reservations for plain retries](plain-retries.md)
+- [Two round trips for each update of a hot object](hot-node.md)
+- [Overload control](overload-control.md)
 - [Vote renewal](vote-renewal.md)
 - [Serving on a saturated event loop](overload.md)
 
@@ -43,6 +46,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Popular objects: reports, rankings, pushes and preloads](popular-objects.md)
 - [The CPU time of invalidations, installs and preloads](cache-cpu.md)
 - [Choosing and leaving a server](server-choice.md)
+- [The return of all clients after an outage](restart-storm.md)
 - [Compression at the client](compression.md)
 - [Transport and TLS](transport.md)
 - [Access rights and revocation](access-rights.md)
@@ -87,6 +91,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Garbage collection](garbage-collection.md)
 - [A day of history on twice the data](disk-use.md)
 - [Patches and the node cache](patches.md)
+- [Paced merges, smaller deltas and short locks in the store](paced-merges.md)
 - [Reading and updating trees in parallel](node-prefetch.md)
 - [Deleted files, and a page cache that lies](lost-files.md)
 - [Telling a damaged last log record from a torn write](torn-writes.md)
@@ -97,6 +102,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 
 - [Protocol versions and format levels](versions.md)
 - [The replicated log](replicated-log.md)
+- [Deltas in the replicated log](log-deltas.md)
 - [Rejoining with an empty, old or damaged disk](rejoin.md)
 - [Reboots beside a dead voter](reboots-beside-dead-voter.md)
 - [Cluster kinds and membership changes](membership.md)
@@ -119,6 +125,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Blobs, undo, pack and copies for ZODB](zodb-features.md)
 - [ZODB under forks, signals and restarts](zodb-failures.md)
 - [A generic test of ZODB's history reads](zodb-history-reads.md)
+- [Keeping the user, description and extension of ZODB's revisions](zodb-details.md)
 - [What a backup's success proves](backup-evidence.md)
 - [Access: unknown means refuse](access-unknown-means-refuse.md)
 
@@ -141,7 +148,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Each feature on a small and a large input](feature-times.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
 - [Where the main job's time goes](time-table.md)
-- [What the fixes of 0.5 cost](cost-of-fixes-0.5.md)
+- [The hard cases on separate machines, with release 0.5](separate-machines-0.5.md)
 
 ## Testing and the build
 
