@@ -44,16 +44,19 @@ public sealed interface Message {
    * @param productVersion the client's release. Tagged
    * @param requiredPosition a later position that the client has seen, or null. The verdict is
    *     {@code DIVERGED} if the history lacks it. Tagged
+   * @param preferredServer whether the client ranks this server first, and so would rather wait for
+   *     its start than be refused. Tagged
    */
   record Hello(
       String clientName,
       @Nullable HistoryPosition position,
       String site,
       String productVersion,
-      @Nullable HistoryPosition requiredPosition)
+      @Nullable HistoryPosition requiredPosition,
+      boolean preferredServer)
       implements Message {
     public Hello(String clientName, @Nullable HistoryPosition position) {
-      this(clientName, position, "", ProductVersion.CURRENT, null);
+      this(clientName, position, "", ProductVersion.CURRENT, null, false);
     }
   }
 

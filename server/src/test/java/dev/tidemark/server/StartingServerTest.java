@@ -3,8 +3,10 @@ package dev.tidemark.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Message.Goodbye;
+import dev.tidemark.protocol.Message.Hello;
 import dev.tidemark.protocol.Message.KeepAlive;
 import dev.tidemark.protocol.Message.Welcome;
+import dev.tidemark.transport.tls.Role;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +17,7 @@ class StartingServerTest {
   @Test
   void clientWaitsForTheFirstQuorumAndIsThenWelcomed() {
     server.scheduler.runFor(Duration.ofSeconds(3));
-    ScriptedServer.Client client = server.connect();
+    ScriptedServer.Client client = connectPreferringClient();
     server.scheduler.runFor(Duration.ofSeconds(2));
     assertThat(client.received).isNotEmpty().hasOnlyElementsOfType(KeepAlive.class);
 
@@ -28,10 +30,29 @@ class StartingServerTest {
 
   @Test
   void serverThatFindsNoQuorumRefusesClients() {
-    ScriptedServer.Client waiting = server.connect();
+    ScriptedServer.Client waiting = connectPreferringClient();
     server.scheduler.runFor(Duration.ofSeconds(11));
 
     assertThat(waiting.received).last().isInstanceOf(Goodbye.class);
+    assertThat(connectPreferringClient().received).hasExactlyElementsOfTypes(Goodbye.class);
+  }
+
+  @Test
+  void anyClientWaitsAfterATlsHandshake() {
+    server.scheduler.runFor(Duration.ofSeconds(3));
+    ScriptedServer.Client client =
+        server.new Client(new Hello("test", null), Role.WRITE, "name", "key");
+    server.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(client.received).isNotEmpty().hasOnlyElementsOfType(KeepAlive.class);
+  }
+
+  @Test
+  void clientsThatPreferAnotherServerDoNotGather() {
+    ScriptedServer.Client early = server.connect();
+    server.scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(early.received).last().isInstanceOf(Goodbye.class);
     assertThat(server.connect().received).hasExactlyElementsOfTypes(Goodbye.class);
   }
 
@@ -42,6 +63,10 @@ class StartingServerTest {
     server.setCommitting(false);
     server.scheduler.runFor(Duration.ofSeconds(3));
 
-    assertThat(server.connect().received).hasExactlyElementsOfTypes(Goodbye.class);
+    assertThat(connectPreferringClient().received).hasExactlyElementsOfTypes(Goodbye.class);
+  }
+
+  private ScriptedServer.Client connectPreferringClient() {
+    return server.new Client(new Hello("test", null, "", "", null, true), Role.WRITE);
   }
 }

@@ -46,7 +46,7 @@ final class Handshake {
    * directory, so that it detects lost commits as they would have. A slot of another cluster then
    * presents no position, since the verdict could not tell the two apart.
    */
-  Hello createHello() {
+  Hello createHello(boolean preferredServer) {
     HistoryPosition position = watermark.prepareHandshake();
     HistoryPosition required = session.getVerification() == null ? seenPosition : null;
     boolean isForeign =
@@ -58,7 +58,8 @@ final class Handshake {
         isForeign ? null : position,
         session.options.site(),
         ProductVersion.CURRENT,
-        required);
+        required,
+        preferredServer);
   }
 
   /** Returns whether the stream on {@code link} may follow. If not, it has closed the link. */

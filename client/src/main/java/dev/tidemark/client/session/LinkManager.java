@@ -276,7 +276,7 @@ public final class LinkManager {
     Link link = new Link(servers.selectNext(), session, connector);
     state = new Verifying(link);
     heartbeat.restart();
-    link.send(handshake.createHello());
+    link.send(handshake.createHello(!servers.hasPreferred(link.address)));
   }
 
   private void sendPing(Link link) {

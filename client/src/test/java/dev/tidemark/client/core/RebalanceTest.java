@@ -144,6 +144,30 @@ class RebalanceTest extends ScriptedSession {
     assertThat(server).as("the probe").isNotSameAs(late);
   }
 
+  @Test
+  void outageStartsNoMeasurementOfRoundTrips() {
+    // A far server is measured again in every round.
+    roundTrips.put(server.getRemoteAddress().equals("a:1") ? "b:1" : "a:1", Duration.ofMillis(80));
+    assertThat(findProbe(Duration.ofSeconds(6))).isNull();
+    reconnect();
+    reconnectAfterOutage();
+    int connectionCount = connections.size();
+
+    assertThat(findProbe(Duration.ofMillis(1500))).isNull();
+    assertThat(connections).hasSize(connectionCount);
+  }
+
+  @Test
+  void helloTellsOnlyThePreferredServerThatItIs() {
+    String preferredAddress = server.getRemoteAddress();
+
+    for (int count = 0; count < 4; count++) {
+      Hello hello = breakConnection();
+      assertThat(hello.preferredServer())
+          .isEqualTo(server.getRemoteAddress().equals(preferredAddress));
+    }
+  }
+
   private void reconnectAfterOutage() {
     long tid = breakConnection().position().tid();
     for (int count = 0; count < 3; count++) {

@@ -237,7 +237,8 @@ final class MessageDecoder {
         position,
         site,
         tagged.getString(Tag.PRODUCT_VERSION),
-        tagged.findPosition(Tag.REQUIRED_POSITION));
+        tagged.findPosition(Tag.REQUIRED_POSITION),
+        tagged.getLong(Tag.PREFERRED_SERVER, 0) != 0);
   }
 
   private static Identity decodeIdentity(FieldReader in) {

@@ -259,6 +259,7 @@ final class MessageEncoder {
     out.putString(hello.site());
     TaggedFields.putString(out, Tag.PRODUCT_VERSION, hello.productVersion());
     TaggedFields.putPosition(out, Tag.REQUIRED_POSITION, hello.requiredPosition());
+    TaggedFields.putLong(out, Tag.PREFERRED_SERVER, hello.preferredServer() ? 1 : 0, 0);
   }
 
   private static void encodeInvalidations(Invalidations batch, FieldWriter out) {

@@ -37,7 +37,8 @@ final class TaggedFields {
     NEEDS_SHORTER_HISTORY,
     HORIZON_TID,
     BACKWARD_STEPS,
-    CONTENDED
+    CONTENDED,
+    PREFERRED_SERVER
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -89,9 +89,14 @@ public final class SampleMessages {
     return List.of(
         new Hello("cliënt", position),
         new Hello("", null),
-        new Hello("site", null, "north", "0.4.0", null),
+        new Hello("site", null, "north", "0.4.0", null, false),
         new Hello(
-            "required", null, "", "0.5.0", new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5)),
+            "required",
+            null,
+            "",
+            "0.5.0",
+            new HistoryPosition(new UUID(1, 2), new UUID(3, 4), 5),
+            true),
         new ControlHello("operator", null),
         new ControlHello("operator", epochId),
         new Message.Identify(),

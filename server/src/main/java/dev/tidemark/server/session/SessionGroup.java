@@ -170,9 +170,11 @@ public final class SessionGroup {
     if (context.barriers().isStalled()) {
       confirmedRequests.refuseRequests("The server cannot confirm that it is current");
     }
-    String unavailability = findUnavailability();
+    String waitingUnavailability = findUnavailability(/* mayAwaitStart= */ true);
+    String otherUnavailability = findUnavailability(/* mayAwaitStart= */ false);
     for (Handler handler : List.copyOf(handlers)) {
       if (handler.session instanceof ClientSession client) {
+        String unavailability = handler.mayAwaitStart ? waitingUnavailability : otherUnavailability;
         if (unavailability != null) {
           handler.refuse(unavailability);
         } else if (client.isIdleTooLong()) {
@@ -212,13 +214,13 @@ public final class SessionGroup {
     }
   }
 
-  private @Nullable String findUnavailability() {
+  private @Nullable String findUnavailability(boolean mayAwaitStart) {
     if (closed || context.draining().getAsBoolean()) {
       return "The server is draining";
     }
     // After an outage no other server is current either. A client that waits here is served when
     // the election ends, and a refused one repeats its handshake (journal/restart-storm.md).
-    return context.barriers().isStalled() && !context.barriers().isStarting()
+    return context.barriers().isStalled() && !(mayAwaitStart && context.barriers().isStarting())
         ? "The server cannot confirm that it is current"
         : null;
   }
@@ -227,6 +229,7 @@ public final class SessionGroup {
   private final class Handler implements ConnectionHandler {
     final Connection connection;
     final long acceptNanos = scheduler.getNanos();
+    boolean mayAwaitStart;
     @Nullable Session session;
 
     Handler(Connection connection) {
@@ -276,7 +279,10 @@ public final class SessionGroup {
     }
 
     private void startClientSession(Hello hello) {
-      String unavailability = findUnavailability();
+      // Waiting clients gather on the first server that listens. Only the cost of repeating a TLS
+      // handshake outweighs that.
+      mayAwaitStart = hello.preferredServer() || !connection.getRemoteKeyId().isEmpty();
+      String unavailability = findUnavailability(mayAwaitStart);
       if (unavailability != null) {
         refuse(unavailability);
         return;
