@@ -108,12 +108,12 @@ class Deployment:
     def create_backup(self) -> None:
         self.run("backup", "--servers", self.servers, "--output", self._directory / "backup")
 
-    def restore_backup(self) -> None:
+    def restore_backup(self, *options: str) -> None:
         """Replace the cluster with a restored one on the same addresses."""
         self.stop_servers()
         self.cluster_directory = self._directory / "restored"
         backup = self._directory / "backup"
-        self.run("restore", "--input", backup, "--directory", self.cluster_directory)
+        self.run("restore", "--input", backup, "--directory", self.cluster_directory, *options)
         self.start_servers()
 
     def kill_primary(self) -> None:

@@ -2,6 +2,7 @@ package dev.tidemark.operations.backup;
 
 import static dev.tidemark.protocol.Limits.ACCESS_POLICY_OID;
 
+import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.access.AccessPolicy;
@@ -9,6 +10,7 @@ import dev.tidemark.server.command.Text;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.segment.SegmentObjectStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,11 +22,13 @@ import java.util.TreeMap;
  * give: the last one alone may be an intruder's.
  */
 final class PolicyRestorer {
+  private final Repository repository;
   private final BackupManifest manifest;
   private final long targetTid;
   private final NavigableMap<Long, AccessPolicy> laterPoliciesByTid = new TreeMap<>();
 
-  PolicyRestorer(BackupManifest manifest, long targetTid) {
+  PolicyRestorer(Repository repository, BackupManifest manifest, long targetTid) {
+    this.repository = repository;
     this.manifest = manifest;
     this.targetTid = targetTid;
   }
@@ -49,7 +53,10 @@ final class PolicyRestorer {
    * Stores the restricted policy, if it differs, in the store at the target in {@code directory}.
    * Returns the store's last TID, which is otherwise {@code lastCommitTid}.
    */
-  long restrictPolicy(Path directory, long lastCommitTid) {
+  long restrictPolicy(Path directory, long lastCommitTid) throws IOException {
+    if (!isOidClaimed()) {
+      readIncrements();
+    }
     if (laterPoliciesByTid.isEmpty()) {
       return lastCommitTid;
     }
@@ -87,9 +94,23 @@ final class PolicyRestorer {
     return manifest.nextOid() > ACCESS_POLICY_OID;
   }
 
-  void readCommit(StoredCommit commit) {
+  /** A damaged increment may be the reason for the earlier target, so it must not prevent it. */
+  private void readIncrements() throws IOException {
+    for (Increment increment : manifest.readIncrements(repository, targetTid)) {
+      try {
+        increment.forEachCommit(repository, this::readCommit);
+      } catch (RuntimeException failure) {
+        if (!BackupChecker.isDamage(failure)) {
+          throw failure;
+        }
+        printDamageWarning(failure);
+      }
+    }
+  }
+
+  private void readCommit(StoredCommit commit) {
     for (StoredCommit.StoredVersion version : commit.versions()) {
-      if (version.oid() == ACCESS_POLICY_OID && commit.tid() > targetTid && !isOidClaimed()) {
+      if (version.oid() == ACCESS_POLICY_OID && commit.tid() > targetTid) {
         laterPoliciesByTid.put(commit.tid(), AccessPolicy.decodeEnvelope(version.envelope()));
       }
     }
@@ -99,7 +120,7 @@ final class PolicyRestorer {
     return AccessPolicy.decodeEnvelope(store.load(ACCESS_POLICY_OID, tid).envelope());
   }
 
-  static void printDamageWarning(RuntimeException damage) {
+  private static void printDamageWarning(RuntimeException damage) {
     System.err.println(
         "Warning: a change of the access policy may be missing, so check 'tidemark access list': "
             + Text.escape(String.valueOf(damage.getMessage())));

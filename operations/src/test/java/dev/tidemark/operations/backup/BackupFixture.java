@@ -148,19 +148,14 @@ final class BackupFixture implements AutoCloseable {
     ObjectStore source = server.getServer().getReplica().getStore();
     try (ObjectStore restored = SegmentObjectStore.open(state.getObjectsDirectory())) {
       for (long oid : source.listOids(0, Limits.MAX_OID, 100_000)) {
-        assertRestoredVersion(restored, source.load(oid, tid), tid);
+        Version expected = source.load(oid, tid);
+        Version actual = restored.load(oid, Long.MAX_VALUE - 1);
+        assertThat(actual.startTid())
+            .as("object %s at %s", oid, tid)
+            .isEqualTo(expected.startTid());
+        assertThat(Arrays.equals(expandVersion(actual), expandVersion(expected))).isTrue();
       }
     }
-  }
-
-  static void assertRestoredVersion(ObjectStore restored, Version expected, long tid) {
-    Version actual = restored.load(expected.oid(), Long.MAX_VALUE - 1);
-    // A later object is absent, or deleted after the target.
-    boolean isLaterDeletion = expected.startTid() == 0 && actual.startTid() > tid;
-    assertThat(isLaterDeletion ? 0 : actual.startTid())
-        .as("object %s at %s", expected.oid(), tid)
-        .isEqualTo(expected.startTid());
-    assertThat(Arrays.equals(expandVersion(actual), expandVersion(expected))).isTrue();
   }
 
   void assertNothingIsRestored() {

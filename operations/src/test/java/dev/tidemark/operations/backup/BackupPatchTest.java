@@ -9,7 +9,9 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.operations.backup.StoredCommit.StoredVersion;
 import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.Commands;
 import dev.tidemark.server.directory.StateDirectory;
 import dev.tidemark.storage.ObjectStore;
@@ -94,8 +96,15 @@ class BackupPatchTest {
   private static void assertRestored(StateDirectory state, ObjectStore source, long tid) {
     try (ObjectStore restored = SegmentObjectStore.open(state.getObjectsDirectory())) {
       for (long oid : source.listOids(0, Limits.MAX_OID, 10_000)) {
-        BackupFixture.assertRestoredVersion(restored, source.load(oid, tid), tid);
+        Version expected = source.load(oid, tid);
+        Version actual = restored.load(oid, Long.MAX_VALUE - 1);
+        assertThat(actual.startTid()).isEqualTo(expected.startTid());
+        assertThat(expand(actual)).as("object %s at %s", oid, tid).isEqualTo(expand(expected));
       }
     }
+  }
+
+  private static byte[] expand(Version version) {
+    return version.envelope() == null ? null : Compression.expand(version.envelope());
   }
 }
