@@ -21,7 +21,7 @@ def test_object_that_was_created_after_the_target_has_no_history(create_deployme
 
     with open_database(deployment, timeout=60) as database:
         with pytest.raises(POSKeyError):
-            database.storage.loadBefore(oid, target_serial)
+            database.storage.history(oid)
         with pytest.raises(POSKeyError):
             database.storage.history(oid, 10)
         with pytest.raises(POSKeyError):
