@@ -14,6 +14,7 @@ from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
 from test_blobs import CONTENT, read_blob, write_blob
+from ZODB import BaseStorage
 from ZODB.blob import Blob, copyTransactionsFromTo
 from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
@@ -414,3 +415,41 @@ def test_copy_claims_all_reserved_oids_at_once(deployment, source, monkeypatch):
     monkeypatch.setattr(AgentConnection, "claim_oids", record_claim)
     copy_incrementally(source.storage, storage)
     assert max(claimed_oids, default=0) >= 2**28
+
+
+@pytest.mark.parametrize(
+    "copy_function", [copyTransactionsFromTo, BaseStorage.copy, copy_incrementally]
+)
+def test_copy_of_an_imported_database(create_deployment, tmp_path, copy_function):
+    """The source's OIDs after its import lie 2^28 above those of its first transaction."""
+    file_path = str(tmp_path / "Data.fs")
+    with closing(ZODB.DB(file_path)) as database, database.transaction("add pages") as connection:
+        connection.root()["pages"] = PersistentMapping()
+    source_storage = TidemarkStorage(create_deployment().socket_path)
+    import_file_storage(file_path, source_storage)
+    destination = TidemarkStorage(create_deployment().socket_path)
+    with closing(ZODB.DB(source_storage)) as database:
+        with database.transaction("add home") as connection:
+            connection.root()["pages"]["home"] = PersistentMapping(title="Home")
+        copy_function(source_storage, destination)
+    with closing(ZODB.DB(destination)) as database:
+        with database.transaction("add news") as connection:
+            connection.root()["pages"]["news"] = PersistentMapping()
+        with database.transaction() as connection:
+            assert connection.root()["pages"]["home"]["title"] == "Home"
+
+
+@pytest.mark.parametrize("uses_zodb_loop", [False, True])
+def test_source_that_can_be_iterated_only_once(deployment, tmp_path, uses_zodb_loop):
+    with closing(ZODB.DB(str(tmp_path / "Data.fs"))) as database:
+        with database.transaction("add home") as connection:
+            connection.root()["home"] = PersistentMapping(title="Home")
+        destination = TidemarkStorage(deployment.socket_path)
+        with closing(database.storage.iterator()) as transactions:
+            if uses_zodb_loop:
+                copyTransactionsFromTo(transactions, destination)
+            else:
+                destination.copyTransactionsFrom(transactions)
+        assert destination.lastTransaction() == database.lastTransaction()
+    with closing(ZODB.DB(destination)) as database, database.transaction() as connection:
+        assert connection.root()["home"]["title"] == "Home"

@@ -1,8 +1,15 @@
 """The OIDs that a worker allocates."""
 
+from contextlib import closing
+
+import pytest
+import ZODB
 from helpers import open_connection, open_database
+from persistent.mapping import PersistentMapping
 from ZODB.Connection import TransactionMetaData
-from ZODB.utils import p64, u64, z64
+from ZODB.utils import load_current, p64, u64, z64
+
+from tidemark_zodb import TidemarkStorage
 
 
 def create_with_chosen_oid(storage, oid):
@@ -43,3 +50,22 @@ def test_transactions_discard_at_most_an_eighth_of_their_oids(deployment):
             oids += (u64(root._p_jar.new_oid()) for _ in range(oid_count))
         assert oids == sorted(set(oids))
         assert oids[-1] - oids[0] <= len(oids) * 9 // 8
+
+
+@pytest.mark.parametrize("stored_count", [11, 1])
+def test_details_take_no_oid_that_their_commit_stores_or_references(deployment, stored_count):
+    with closing(ZODB.DB(None)) as source:
+        with source.transaction() as connection:
+            connection.root().update({index: PersistentMapping() for index in range(10)})
+        records = [load_current(source.storage, p64(oid))[0] for oid in range(11)]
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        for oids, description in (range(stored_count), "migration"), (range(stored_count, 11), ""):
+            commit = TransactionMetaData(description=description)
+            storage.tpc_begin(commit)
+            for oid in oids:
+                storage.store(p64(oid), z64, records[oid], "", commit)
+            storage.tpc_vote(commit)
+            storage.tpc_finish(commit)
+
+        assert [load_current(storage, p64(oid))[0] for oid in range(11)] == records
+        assert storage.history(z64)[0]["description"] == b"migration"

@@ -11,14 +11,18 @@ from types import FrameType
 from typing import Any, TypeVar
 
 from transaction import Transaction
+from ZODB import BaseStorage, blob
 from ZODB.Connection import Connection, TmpStore
 from ZODB.DB import DB
 from ZODB.DemoStorage import DemoStorage
+from ZODB.interfaces import IStorageIteration
 from ZODB.mvccadapter import MVCCAdapterInstance
 
 # The methods that the storage looks for, each with the local variables that it reads. A search for
 # a renamed one would find nothing, and so skip a check without an error.
 _SEARCHED_METHODS = (
+    (BaseStorage, "copy", {"source"}),
+    (blob, "copyTransactionsFromTo", {"source"}),
     (Connection, "__init__", {"self"}),
     (Connection, "afterCompletion", {"self"}),
     (Connection, "exportFile", {"self", "oids"}),
@@ -50,6 +54,7 @@ def _check_searched_methods() -> None:
 _check_searched_methods()
 
 _AFTER_COMPLETION = Connection.afterCompletion.__code__
+_COPY_LOOPS = BaseStorage.copy.__code__, blob.copyTransactionsFromTo.__code__
 
 _Caller = TypeVar("_Caller")
 
@@ -67,6 +72,14 @@ def find_calling_frame(caller_type: type, method_name: str) -> FrameType | None:
 def find_caller(caller_type: type[_Caller], method_name: str) -> _Caller | None:
     frame = find_calling_frame(caller_type, method_name)
     return None if frame is None else frame.f_locals["self"]
+
+
+def find_copy_source() -> IStorageIteration | None:
+    """Return the ``source`` of the innermost calling copy loop of ZODB, or None."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None and frame.f_code not in _COPY_LOOPS:
+        frame = frame.f_back
+    return None if frame is None else frame.f_locals["source"]
 
 
 def has_finished_resource() -> bool:

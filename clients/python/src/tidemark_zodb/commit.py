@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from transaction import Transaction
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
-from ZODB.utils import p64, z64
+from ZODB.utils import p64, u64, z64
 
 from tidemark_zodb.agent import (
     MAX_CONFLICT_OIDS,
@@ -142,10 +142,21 @@ class PendingCommit:
         }
 
     def _allocate_oids(self, count: int) -> int:
-        if self.min_details_oid is None:
-            return self._pool.call(lambda connection: connection.allocate_oids(count))
-        # The vote claims them.
-        return max(self.min_details_oid, self._pool.call(AgentConnection.get_oid_limit))
+        """Return the first of ``count`` OIDs that the commit does not write, check or reference."""
+        if self.min_details_oid is not None:
+            # The vote claims them.
+            return max(self.min_details_oid, self._pool.call(AgentConnection.get_oid_limit))
+        while True:
+            first_oid = self._pool.call(lambda connection: connection.allocate_oids(count))
+            if not self._uses_any_oid({p64(oid) for oid in range(first_oid, first_oid + count)}):
+                return first_oid
+            # The caller chose OIDs without ``new_oid``, and only the vote would claim them.
+            self._pool.call(lambda connection: connection.claim_oids(u64(max(self.stores))))
+
+    def _uses_any_oid(self, oids: set[bytes]) -> bool:
+        return any(oid in self.writes or oid in self.checks for oid in oids) or any(
+            not oids.isdisjoint(write.referenced_oids or ()) for write in self.writes.values()
+        )
 
     def _link_details(self) -> dict[bytes, Write]:
         """Return the writes to send."""

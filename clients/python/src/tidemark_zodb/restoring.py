@@ -14,11 +14,12 @@ from ZODB.utils import oid_repr, p64, readable_tid_repr, u64, z64
 
 from tidemark_zodb.agent import MAX_CLAIMED_OID, Write
 from tidemark_zodb.batches import split_batches
+from tidemark_zodb.callers import find_copy_source
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
+from tidemark_zodb.records import IDENTITY, RecordTransform, find_references, find_weak_references
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID
@@ -34,6 +35,10 @@ from tidemark_zodb.state import (
 
 # Blobs take OIDs too. The source may create this many objects before it reaches them.
 BLOB_OID_DISTANCE = 2**28
+
+# After a database's first commit, the servers refuse a claim above about 2^29. For a source with
+# higher OIDs than this one, the blobs' OIDs are therefore reserved before that commit.
+_MAX_LATE_RESERVATION_OID = 2**27
 
 _MAX_UNSPLIT_BYTES = 128 << 20
 _MAX_UNSPLIT_OBJECTS = 500_000
@@ -147,6 +152,7 @@ class CopiedCommit(PendingCommit):
             raise StorageError(
                 f"The source has reached OID {oid_repr(highest_oid)}, but the copy's blobs have"
                 f" the OIDs from {oid_repr(self._state.first_blob_oid)}; copy into a new database"
+                " with TidemarkStorage.copyTransactionsFrom"
             )
         if self._state.first_blob_oid != z64:
             # After a restart, each higher claim among the reserved OIDs would wait for 3.3 s.
@@ -225,13 +231,15 @@ class CopiedCommit(PendingCommit):
         return state
 
 
-def start_copy(pool: ConnectionPool) -> DatabaseState:
+def start_copy(pool: ConnectionPool, first_blob_oid: bytes = z64) -> DatabaseState:
     """Make a database without records accept copied transactions."""
 
     def begin_copying(state: DatabaseState) -> DatabaseState:
         if has_objects(pool.endpoint):  # A commit since the caller's check conflicts with this one.
             return state
-        return state._replace(is_copying=True)
+        return state._replace(
+            is_copying=True, first_blob_oid=max(state.first_blob_oid, first_blob_oid)
+        )
 
     return commit_state(pool, begin_copying)
 
@@ -243,12 +251,10 @@ def copy_transactions(
     previous_serial: bytes,
 ) -> bytes:
     """Commit each transaction of the storage ``source`` with its blobs; return the last serial."""
-    state, unfinished_serial = load_copy_state(RevisionReader(pool))
+    state, _ = load_copy_state(RevisionReader(pool))
     _check_position(state, previous_serial)
-    if state.copied_serial == z64 and unfinished_serial is None and not has_objects(pool.endpoint):
-        # Only a new database accepts a distant OID, and the blobs' OIDs must lie above them all.
-        highest_oid = u64(_find_highest_oid(source, transform))
-        pool.call(lambda connection: connection.claim_oids(highest_oid))
+    if _is_new_database(pool):
+        _claim_source_oids(source, pool, transform)
     else:
         # After an ordinary commit, an incremental source may yield nothing that could be refused.
         _check_is_copying(state)
@@ -280,6 +286,37 @@ def copy_transactions(
             " the copy, continue incrementally; otherwise check its blob directory"
         )
     return previous_serial
+
+
+def prepare_copy_loop(pool: ConnectionPool) -> None:
+    """Claim the source's OIDs if one of ZODB's copy loops is starting to fill a new database."""
+    source = find_copy_source()
+    # Only a storage is certain to have iterators that are independent of the running one.
+    if hasattr(source, "lastTransaction") and _is_new_database(pool):
+        # The destination's wrappers have not transformed the source's records.
+        _claim_source_oids(source, pool, IDENTITY)
+
+
+def _is_new_database(pool: ConnectionPool) -> bool:
+    state, unfinished_serial = load_copy_state(RevisionReader(pool))
+    return (
+        state.copied_serial == z64 and unfinished_serial is None and not has_objects(pool.endpoint)
+    )
+
+
+def _claim_source_oids(
+    source: IStorageIteration, pool: ConnectionPool, transform: RecordTransform
+) -> None:
+    """Only a new database accepts a distant OID, and the blobs' OIDs must lie above them all."""
+    if isinstance(source, Iterator):  # A scan would exhaust a source such as a FileIterator.
+        return
+    highest_oid = u64(_find_highest_oid(source, transform))
+    pool.call(lambda connection: connection.claim_oids(highest_oid))
+    if (
+        _MAX_LATE_RESERVATION_OID < highest_oid < u64(MAX_CLAIMED_OID) - BLOB_OID_DISTANCE
+        and RevisionReader(pool).load_state().first_blob_oid == z64
+    ):
+        start_copy(pool, reserve_blob_oids(pool))
 
 
 def _find_highest_oid(source: IStorageIteration, transform: RecordTransform) -> bytes:

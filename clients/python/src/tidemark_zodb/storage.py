@@ -41,7 +41,12 @@ from tidemark_zodb.oids import OidAllocator
 from tidemark_zodb.packing import ReferenceFinder, pack_database
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import decode_record
-from tidemark_zodb.restoring import CopiedCommit, copy_transactions, load_copy_state
+from tidemark_zodb.restoring import (
+    CopiedCommit,
+    copy_transactions,
+    load_copy_state,
+    prepare_copy_loop,
+)
 from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
 from tidemark_zodb.scans import prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial
@@ -388,6 +393,8 @@ class TidemarkStorage:
             self._check_writable()
         if transaction in self._commits:
             raise StorageTransactionError("Duplicate tpc_begin calls for the same transaction")
+        if tid is not None:
+            prepare_copy_loop(self._pool)
         self._snapshots.record_commit_start()
         self._commits[transaction] = (
             PendingCommit(self._pool)

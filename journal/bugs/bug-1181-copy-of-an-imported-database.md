@@ -1,0 +1,16 @@
+# Bug 1181: a database that had been imported could not be copied
+
+- **Found by:** a model that tested the fix of [bug 703](bug-703-expired-metadata.md).
+- **Symptom:** ZODB's copy loop, which wrappers use, raised "The source has reached OID" in every new database. `copyTransactionsFrom` failed
+  too, with "Cannot claim OID".
+- **Cause:** An import skips 2^28 OIDs for the details, so the site's later objects lie above that gap. The loop did not know the source's highest
+  OID, and reserved the same range for its own details. `copyTransactionsFrom` knew it, but reserved its range after the database's first
+  commit, when the servers refuse a claim above 2^29.
+- **Fix:** Both scan the source, and make any distant claim before the first commit. The storage finds a loop's source on the call stack.
+- **Also found:** `copyTransactionsFrom` returned without an error, and without copying anything, if its source was a `FileIterator`. The scan had
+  exhausted it. A source that is an iterator is no longer scanned.
+- **Rejected:** Moving the range when the source passes it. The state holds one boundary, by which the iterator tells deleted blobs from
+  deleted objects.
+- **Still open:** An incremental copy, or a loop that is not ZODB's, raises at the source's gap
+  (`known-bugs/cases/incremental_copy_stops_at_skipped_oids.py`).
+- **Tests:** `test_copy_of_an_imported_database`, `test_source_that_can_be_iterated_only_once`.
