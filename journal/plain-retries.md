@@ -29,12 +29,15 @@ The second conflict is the evidence that the application retries. The trigger de
 - **Different threads, or the agent,** whose transaction begins only at the worker's vote. No `begin` can be identified, so
   the failing vote reserves, and the client gives the reservation to the next vote with the same writes. No transaction
   holds it meanwhile. This needs 8 written objects, since unrelated small transactions often write the same hot object.
-  It also needs a backoff below 100 ms. The agent cannot see a worker's backoff, so the client compares the retry's snapshot with the
-  watermark 100 ms after the conflict.
+  It also needs a backoff below 100 ms. A Java client measures it on its clock. The agent cannot see a worker's backoff, so the client
+  compares the retry's snapshot with the watermark 100 ms after the conflict. That misses a backoff during which nothing
+  was committed ([bug 1192](bugs/bug-1192-idle-period-counts-as-attempt.md)).
 
 One wrong guess remains: a loop that gives up after exactly two conflicts, and then begins another transaction from the same
-call stack. That `begin` waits for the grant. The transaction releases the locks at its first access to another object, or after 100 ms
-without any access. In both triggers the locks last at most twice the last attempt plus 100 ms. An attempt that outlasts this ends
+call stack. So do two successive requests behind a servlet filter that conflict on the same objects. That `begin` waits for the grant. The
+transaction releases the locks once it has made more accesses to other objects than to those of the last attempt, or after 100 ms
+without any access. In both triggers the wait for the grant ([bug 1193](bugs/bug-1193-unbounded-wait-in-begin.md)) and the locks each
+last at most twice the last attempt plus 100 ms. An attempt that outlasts its locks ends
 the sequence; otherwise a test that forces a conflict in each iteration would double its wait each time.
 
 ## Results
@@ -67,6 +70,9 @@ On 32 quiet cores, with three servers, 334,000 objects and 4x, one run each, all
   the log, which the primary encodes while the reservation is held. The hold itself was not measured.
 - Two candidates were tried in one run, which had 5.5 cores of steal time and so showed nothing: at most 64 KiB of deltas for a vote with a reservation, and the
   [larger overtake limit](reservations.md#re-indexes-that-overlap). Neither is in the product.
+- The results above precede the timeout of the wait for a grant. Where the queue is longer than that timeout, a retry now runs without a
+  reservation and requests another after its conflict. The runs on 32 cores were not repeated. With the timeout, on five cores and otherwise
+  as in the first table, a re-index needed 2.1 attempts at 0.4x and 2.8 at 1.2x, at most 3, and no transaction failed (one run).
 - A retry on another thread after a backoff above 100 ms gets no reservation, and neither does a ZODB attempt above 2 s. Zope's
   publisher can sleep for seconds between attempts. The storage would have to tell the agent when a retry begins.
 - `PlainRetryTest` and `test_retries.py` cover the rules.

@@ -3,6 +3,7 @@ package dev.tidemark.client.blocking;
 import dev.tidemark.client.commit.HeldReservation;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.WritableSnapshot;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /** Adds waiting to a {@link HeldReservation}. Thread-safe. */
@@ -12,13 +13,32 @@ final class BlockingReservation {
 
   /** Waits for the grant. */
   BlockingReservation(ReservationPlan plan) {
-    this.held = plan.startReservation();
+    this(plan.startReservation());
+  }
+
+  /**
+   * Waits for the grant.
+   *
+   * @throws CancellationException if the request is withdrawn after {@code timeoutNanos}
+   */
+  BlockingReservation(ReservationPlan plan, long timeoutNanos) {
+    this(startWithTimeout(plan, timeoutNanos));
+  }
+
+  private BlockingReservation(HeldReservation held) {
+    this.held = held;
     try {
       this.changedOids = Futures.await(held.getGrant()).changedOids();
     } catch (RuntimeException e) {
       held.end(false);
       throw e;
     }
+  }
+
+  private static HeldReservation startWithTimeout(ReservationPlan plan, long timeoutNanos) {
+    HeldReservation requested = plan.startReservation();
+    requested.releaseAfter(timeoutNanos, () -> !requested.getGrant().isDone());
+    return requested;
   }
 
   long[] getChangedOids() {

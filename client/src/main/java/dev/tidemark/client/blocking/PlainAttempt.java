@@ -8,6 +8,7 @@ import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>The application may still give up, so either reservation lasts only about twice as long as the
- * last attempt needed.
+ * last attempt needed. The wait for its grant has the same limit.
  */
 final class PlainAttempt {
   static final long NO_THREAD = 0;
@@ -205,10 +206,13 @@ final class PlainAttempt {
   private void planReservation(
       RetrySequence previous, RetrySequence next, WritableSnapshot snapshot) {
     long nowNanos = snapshot.getNanos();
+    // The start of a remote attempt is unknown, so its backoff counts as a part of it.
+    long startNanos = isRemote ? previous.conflictNanos : snapshot.counters.getStartNanos();
+    long holdNanos = 2 * (nowNanos - startNanos) + HOLD_SLACK_NANOS;
     if (previous.equals(candidate)
         && (previous.callSiteHash == NO_CALL_SITE || previous.callSiteHash == callSiteHash)) {
       next.reservesAtBegin = true;
-      next.maxHoldNanos = 2 * (nowNanos - snapshot.counters.getStartNanos()) + HOLD_SLACK_NANOS;
+      next.maxHoldNanos = holdNanos;
       next.accessedOids = snapshot.listAccessedOids();
       next.rereadOids =
           snapshot.selectCachedReads(next.plan.listFirstOids(Limits.MAX_REQUEST_OIDS));
@@ -217,8 +221,8 @@ final class PlainAttempt {
     if (isRemote && snapshotTid == previous.snapshotTid) {
       // A worker votes again after a merge, which is no new attempt.
       next.maxHoldNanos = previous.maxHoldNanos;
-    } else if (previous.isPromptRetry(snapshotTid)) {
-      long holdNanos = 2 * (nowNanos - previous.conflictNanos) + HOLD_SLACK_NANOS;
+    } else if (previous.isPromptRetry(snapshotTid)
+        && startNanos - previous.conflictNanos <= MAX_HELD_BACKOFF_NANOS) {
       next.maxHoldNanos = holdNanos <= MAX_UNOWNED_HOLD_NANOS ? holdNanos : 0;
     }
     if (next.maxHoldNanos > 0 && next.isLarge()) {
@@ -226,13 +230,16 @@ final class PlainAttempt {
     }
   }
 
-  /** Returns null after any failure, since the application has not asked for a reservation. */
+  /**
+   * Returns null after a timeout or any failure, since the application has not asked for a
+   * reservation.
+   */
   private static @Nullable BlockingReservation tryReserve(RetrySequence sequence) {
     try {
-      BlockingReservation granted = new BlockingReservation(sequence.plan);
+      BlockingReservation granted = new BlockingReservation(sequence.plan, sequence.maxHoldNanos);
       granted.releaseAfter(sequence.maxHoldNanos, () -> true);
       return granted;
-    } catch (TidemarkException _) {
+    } catch (TidemarkException | CancellationException _) {
       return null;
     }
   }

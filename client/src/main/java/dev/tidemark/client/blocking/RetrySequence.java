@@ -38,7 +38,7 @@ final class RetrySequence {
   /** The call stacks of its thread's {@code begin} calls since the conflict, for that thread. */
   final LongSet laterCallSiteHashes = new LongOpenHashSet(0);
 
-  /** How long a reservation for the next attempt may last, or 0 if that gets none. */
+  /** How long a reservation for the next attempt may wait and may last, or 0 if there is none. */
   long maxHoldNanos;
 
   /** The call stack from which a {@code begin} reserves, or {@link PlainAttempt#NO_CALL_SITE}. */
@@ -84,7 +84,7 @@ final class RetrySequence {
 
   /**
    * Returns whether an attempt at {@code retryTid} began after the conflict, without a long
-   * backoff.
+   * backoff. TIDs do not show a backoff during which nothing was committed.
    */
   boolean isPromptRetry(long retryTid) {
     return isLarge() && retryTid >= conflictTid && retryTid <= maxPromptTid.get();

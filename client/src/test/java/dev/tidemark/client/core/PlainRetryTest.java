@@ -43,6 +43,8 @@ class PlainRetryTest extends ScriptedSession {
   private boolean savesReservedVotes = true;
   private boolean isContended;
   private long heldId;
+  private boolean withholdsGrants;
+  private long grantWaitMillis;
 
   @BeforeEach
   void createClient() {
@@ -203,6 +205,71 @@ class PlainRetryTest extends ScriptedSession {
   }
 
   @Test
+  void longBackoffWithoutCommitsBetweenThreadsReservesNothing() {
+    repeatAttempts(
+        3,
+        _ -> {
+          runOnNewThread(LARGE_COUNT);
+          scheduler.advance(Duration.ofMillis(101));
+        });
+
+    assertEvents("begin conflict begin conflict begin conflict");
+  }
+
+  @Test
+  void holdOfAnUnownedReservationExcludesTheBackoff() {
+    runOnNewThread(LARGE_COUNT);
+    scheduler.advance(Duration.ofMillis(100));
+    runOnNewThread(LARGE_COUNT);
+    scheduler.advance(Duration.ofMillis(99));
+    assertEvents("begin conflict begin conflict reserve");
+
+    scheduler.advance(Duration.ofMillis(1));
+    assertEvents("release");
+  }
+
+  @Test
+  void beginWaitsForTheGrantAtMostTwiceTheLastAttemptPlus100Milliseconds() {
+    withholdGrants();
+    repeatAttempts(
+        3,
+        index ->
+            runAttempt(
+                tx -> {
+                  if (index < 2) {
+                    storeObjects(tx, FIRST_OID, 1);
+                    scheduler.advance(Duration.ofMillis(20));
+                  }
+                }));
+
+    assertEvents("begin conflict begin conflict reserve release begin");
+    assertThat(grantWaitMillis).isEqualTo(140);
+  }
+
+  @Test
+  void failingVoteWaitsForTheGrantAtMost100MillisecondsAfterAnInstantAttempt() {
+    withholdGrants();
+    repeatAttempts(2, _ -> runOnNewThread(LARGE_COUNT));
+
+    assertEvents("begin conflict begin conflict reserve release");
+    assertThat(grantWaitMillis).isEqualTo(100);
+  }
+
+  @Test
+  void loopReservesAgainAfterAGrantTimeout() {
+    withholdGrants();
+    repeatAttempts(
+        4,
+        index -> {
+          withholdsGrants = index < 3;
+          runAttempt(tx -> storeObjects(tx, FIRST_OID, LARGE_COUNT));
+        });
+
+    assertEvents(
+        "begin conflict begin conflict reserve release begin conflict reserve begin saved");
+  }
+
+  @Test
   void remoteVotesAtOneSnapshotCountAsOneAttempt() {
     long[] snapshotTid = {core.getWatermark()};
     Consumer<Transaction> body =
@@ -290,6 +357,20 @@ class PlainRetryTest extends ScriptedSession {
         () -> {});
   }
 
+  /** Leaves each {@code Reserve} unanswered, and advances the clock until it is released. */
+  private void withholdGrants() {
+    withholdsGrants = true;
+    scheduler.onPoll =
+        () -> {
+          answerRequests();
+          while (withholdsGrants && heldId != 0) {
+            assertThat(++grantWaitMillis).as("grantWaitMillis").isLessThan(1000);
+            scheduler.advance(Duration.ofMillis(1));
+            answerRequests();
+          }
+        };
+  }
+
   private void runAfterTwoConflicts(Consumer<Transaction> body) {
     runAfterTwoConflicts(body, true);
   }
@@ -354,7 +435,7 @@ class PlainRetryTest extends ScriptedSession {
         boolean isRelease = reserve.getOidCount() == 0;
         events.add(isRelease ? "release" : "reserve");
         heldId = isRelease ? 0 : reserve.reservationId();
-        if (!isRelease) {
+        if (!isRelease && !withholdsGrants) {
           server.reply(request, reservationReply);
         }
       } else if (request.message() instanceof Vote vote) {

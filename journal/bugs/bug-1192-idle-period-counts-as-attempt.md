@@ -1,0 +1,10 @@
+# Bug 1192: an idle period counted as a part of a retry
+
+- **Found by** a model's test of [plain retries](../plain-retries.md), before their release. On a quiet database, two unrelated transactions
+  of 20 ms on different threads, 1.8 s apart, conflicted on the same 8 objects. Another client's write then waited 3.7 s.
+- **Cause.** The backoff was measured in TIDs, so a period without commits counted as none. The hold was twice the time since the
+  first conflict, which included that period.
+- **Fix.** For a local attempt, the backoff is the time from the conflict to its start, and the hold comes from its own duration. The write takes 0.01 s.
+- **Tests.** `PlainRetryTest.longBackoffWithoutCommitsBetweenThreadsReservesNothing` and `holdOfAnUnownedReservationExcludesTheBackoff`.
+- **Still open through the agent,** which does not see when a worker's transaction begins. The hold is 4 s at most, and the
+  write of `known-bugs/cases/unrelated_conflicts_leave_agent_reservation.py` waits 3.1 s. A fix needs the attempt's duration in the worker's vote.
