@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +83,14 @@ public final class BlockingClient implements TidemarkClient {
 
   @Override
   public Transaction beginLatest() {
-    return beginPlainAttempt(() -> openTransaction(core.chooseLatestSnapshot()));
+    return beginPlainAttempt(
+        () -> openTransaction(core.chooseLatestSnapshot(), BlockingClient::measureWait));
   }
 
   @Override
   public Transaction beginAtLeast(long tid) {
-    return beginPlainAttempt(() -> openTransaction(core.chooseSnapshotAtLeast(tid)));
+    return beginPlainAttempt(
+        () -> openTransaction(core.chooseSnapshotAtLeast(tid), BlockingClient::measureWait));
   }
 
   @Override
@@ -331,11 +334,13 @@ public final class BlockingClient implements TidemarkClient {
   }
 
   private BlockingTransaction beginAtWatermark() {
-    return openTransaction(core.chooseSnapshot());
+    return openTransaction(core.chooseSnapshot(), this::measureLeaseWait);
   }
 
-  private BlockingTransaction openTransaction(CompletableFuture<SnapshotPoint> point) {
-    long waitNanos = measureWait(point);
+  private BlockingTransaction openTransaction(
+      CompletableFuture<SnapshotPoint> point,
+      ToLongFunction<CompletableFuture<SnapshotPoint>> waitTimer) {
+    long waitNanos = waitTimer.applyAsLong(point);
     WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
     snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
     snapshot.setBatch(options.priority() == Priority.BATCH);
@@ -345,7 +350,7 @@ public final class BlockingClient implements TidemarkClient {
   }
 
   private BlockingReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
-    long waitNanos = measureWait(point);
+    long waitNanos = measureLeaseWait(point);
     Snapshot snapshot = core.openSnapshot(Futures.await(point));
     BlockingReadTransaction transaction = new BlockingReadTransaction(core, snapshot, monitor);
     transaction.requireAdmission(VirtualThreadQueue.findLimiter(), options.priority());
@@ -353,18 +358,29 @@ public final class BlockingClient implements TidemarkClient {
   }
 
   /** Waits for {@code point}, and returns the nanoseconds that this took, or 0 if it was known. */
-  private long measureWait(CompletableFuture<SnapshotPoint> point) {
+  private static long measureWait(CompletableFuture<SnapshotPoint> point) {
     if (point.isDone()) {
       return 0;
     }
     long startNanos = System.nanoTime();
+    var _ = Futures.await(point);
+    return System.nanoTime() - startNanos;
+  }
+
+  /**
+   * Also counts the caller in the load queue. Only for a {@code point} that needs just a lease: a
+   * stalled log delays the others while loads are still served, which would look like overload.
+   */
+  private long measureLeaseWait(CompletableFuture<SnapshotPoint> point) {
+    if (point.isDone()) {
+      return 0;
+    }
     core.getLoadQueue().startWait(core.getNanos());
     try {
-      var _ = Futures.await(point);
+      return measureWait(point);
     } finally {
       core.getLoadQueue().endWait(false, 0);
     }
-    return System.nanoTime() - startNanos;
   }
 
   private static <T extends BlockingReadTransaction> T addSnapshotWait(

@@ -39,6 +39,7 @@ final class TransactionAdmission implements ReadGate {
     this.readOnly = !(transaction instanceof BlockingTransaction);
     this.cpuLimiter = cpuLimiter;
     this.loadLimiter = transaction.core.getLoadQueue().limiter;
+    CallerProgress.recordBegin(snapshot.getNanos());
   }
 
   void setBatch(boolean enabled) {

@@ -16,13 +16,21 @@ import dev.tidemark.client.session.WaitQueue;
 import dev.tidemark.protocol.Message;
 import dev.tidemark.protocol.Message.Load;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Which transactions an overloaded client refuses. */
 class OverloadedClientTest extends ScriptedSession {
+  /** Ends a call of {@code run} as soon as its request for a reservation reaches the server. */
+  private static final class ReservationRequestedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private BlockingClient client;
 
   @BeforeEach
@@ -41,8 +49,8 @@ class OverloadedClientTest extends ScriptedSession {
               invalidate(tid, X);
               server.reply(
                   request, new Message.Conflict(new long[] {X}, new long[] {tid}, false, tid));
-            } else {
-              assertThat(request.message()).isNotInstanceOf(Message.Reserve.class);
+            } else if (request.message() instanceof Message.Reserve) {
+              throw new ReservationRequestedException();
             }
           }
         };
@@ -79,13 +87,55 @@ class OverloadedClientTest extends ScriptedSession {
   }
 
   @Test
-  void threadThatHasOnlyUsedTheCacheIsRefused() throws Exception {
+  void newThreadThatHasOnlyUsedTheCacheIsRefused() throws Exception {
+    overloadQueue(core.getLoadQueue());
+
+    runOnNewThread(
+        () -> {
+          loadObject(client, X);
+          idle(Duration.ofMillis(250));
+          assertRefused(() -> loadObject(client, Y));
+        });
+  }
+
+  @Test
+  void firstMissOfAPooledThreadIsNotRefused() throws Exception {
     runOnNewThread(
         () -> {
           loadObject(client, X);
           overloadQueue(core.getLoadQueue());
-          assertRefused(() -> loadObject(client, Y));
+          loadObject(client, Y);
         });
+  }
+
+  @Test
+  void firstReservationOfAPooledThreadIsRequested() throws Exception {
+    runOnNewThread(
+        () -> {
+          loadObject(client, Y);
+          overloadQueue(core.getReservationQueue());
+          assertThatThrownBy(this::updateContendedObject)
+              .isInstanceOf(ReservationRequestedException.class);
+        });
+  }
+
+  @Test
+  void waitForTheLatestSnapshotIsNotInTheLoadQueue() {
+    assertThat(isCountedInLoadQueue(client::beginLatest, server::answerLastPing)).isFalse();
+  }
+
+  @Test
+  void waitForACommitIsNotInTheLoadQueue() {
+    long tid = core.getWatermark() + 1;
+
+    assertThat(
+            isCountedInLoadQueue(
+                () -> client.beginAtLeast(tid),
+                () -> {
+                  invalidate(tid, X);
+                  server.answerLastPing();
+                }))
+        .isFalse();
   }
 
   @Test
@@ -120,14 +170,7 @@ class OverloadedClientTest extends ScriptedSession {
   void reservationBehindAGrowingQueueIsRefusedWithoutARequest() throws Exception {
     overloadQueue(core.getReservationQueue());
 
-    runOnNewThread(
-        () ->
-            assertRefused(
-                () ->
-                    client.run(
-                        (Transaction transaction) -> {
-                          transaction.store(X, transaction.load(X));
-                        })));
+    runOnNewThread(() -> assertRefused(this::updateContendedObject));
   }
 
   @Test
@@ -143,6 +186,36 @@ class OverloadedClientTest extends ScriptedSession {
             assertRefused(() -> transaction.getStartTid(X));
             assertRefused(() -> transaction.loadAll(X));
           }
+        });
+  }
+
+  /** Returns whether {@code begin} counts as a waiter until {@code reply} ends its wait. */
+  private boolean isCountedInLoadQueue(Supplier<Transaction> begin, Runnable reply) {
+    WaitQueue queue = core.getLoadQueue();
+    overloadQueue(queue);
+    queue.limiter.admitTransaction(true, false, scheduler.getNanos());
+    assertThat(queue.limiter.isAtLimit(true)).isTrue();
+    while (queue.limiter.isAtLimit(true)) {
+      queue.endWait(false, 0);
+    }
+    List<Boolean> atLimitSamples = new ArrayList<>();
+    scheduler.onPoll =
+        () -> {
+          scheduler.runDueTasks();
+          if (atLimitSamples.isEmpty()) {
+            atLimitSamples.add(queue.limiter.isAtLimit(true));
+            reply.run();
+            scheduler.runDueTasks();
+          }
+        };
+    begin.get().close();
+    return atLimitSamples.getFirst();
+  }
+
+  private void updateContendedObject() {
+    client.run(
+        (Transaction transaction) -> {
+          transaction.store(X, transaction.load(X));
         });
   }
 
