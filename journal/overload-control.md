@@ -45,7 +45,10 @@ overload is a queue that keeps growing while it is served.
 | Maxima 5% apart, no decay, from 16 callers instead of 32 | Chosen |
 
 Reading the code found three more faults before they were run. Maxima of a slowly rising, healthy load added up, so that one later stall started the limit. The limit outlasted an idle period. And jobs'
-read-only transactions could be refused. The last led to the rule that only a thread's first read or miss is refused, which also exempts every pool.
+read-only transactions could be refused. The last led to the rule that only a thread's first read or miss is refused.
+
+That rule was thought to exempt every pool, and [did not](bugs/bug-1190-fixed-pool-is-refused.md). A tester also got honest reads refused beside a [stalled log](bugs/bug-1191-outage-starts-overload-limit.md)
+and in a [burst](bugs/bug-1194-burst-is-refused.md).
 
 Waits for commits are not counted. The primary sheds those itself, and a slow disk must not get reads refused.
 
@@ -93,6 +96,7 @@ Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 c
 
 - **Replication has no priority on the primary's link.** Its two connections share it equally with the clients'. In the 3 s before the limit starts, a long queue in the link stalls the standbys' leases,
   and their clients move. Afterwards, clients whose own backlog is small or constant keep a queue there, so edits took 1 to 4 s, and one standby had almost no clients until the overload ended. Pacing the primary's replies by the delay of its log messages would address both.
+- A new thread for each request, bounded by a semaphore, can be refused if the callers join one queue gradually. Until they all wait, that looks like overload (by reasoning; not run).
 - The first 3 s of an overload build a backlog, and goodput dips for about 5 s while it drains.
 - Beside four batch jobs, with 256 MiB of heap and 0.3x on six CPUs, 0.66% of the fleet's transactions failed (bug 984). All were updates of the hot node, which the primary shed.
   Probably the jobs lengthen each of its serial commits until 50 a second no longer fit.

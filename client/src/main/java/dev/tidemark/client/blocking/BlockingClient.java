@@ -74,6 +74,8 @@ public final class BlockingClient implements TidemarkClient {
     this.monitor = new TransactionMonitor(options.slowTransactionThreshold());
     this.retryDetector = new RetryDetector(core);
     this.releaseResources = releaseResources;
+    core.getLoadQueue().limiter.setCpuQueueLength(VirtualThreadQueue::getLength);
+    core.getReservationQueue().limiter.setCpuQueueLength(VirtualThreadQueue::getLength);
   }
 
   @Override

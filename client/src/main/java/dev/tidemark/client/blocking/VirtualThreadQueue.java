@@ -36,19 +36,21 @@ final class VirtualThreadQueue {
     return Thread.currentThread().isVirtual() ? LIMITER : null;
   }
 
-  private static long countQueuedThreads() {
+  /** Returns the queue's length, or 0 until the limiter has looked up the scheduler. */
+  static long getLength() {
     VirtualThreadSchedulerMXBean found = scheduler;
-    if (found != null) {
-      return found.getQueuedVirtualThreadCount();
-    }
-    if (LOOKUP_STARTED.compareAndSet(false, true)) {
+    return found == null ? 0 : found.getQueuedVirtualThreadCount();
+  }
+
+  private static long countQueuedThreads() {
+    if (scheduler == null && LOOKUP_STARTED.compareAndSet(false, true)) {
       // The lookup takes tens of milliseconds, which no transaction should wait for.
       Thread.ofPlatform()
           .name("tidemark-scheduler-lookup")
           .daemon()
           .start(VirtualThreadQueue::lookUpScheduler);
     }
-    return 0;
+    return getLength();
   }
 
   private static void lookUpScheduler() {

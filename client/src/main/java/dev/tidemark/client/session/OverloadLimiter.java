@@ -96,6 +96,7 @@ public final class OverloadLimiter {
   private final LongAdder serviceCount = new LongAdder();
   private final LongAdder waitNanos = new LongAdder();
   private volatile long periodStartNanos;
+  private volatile LongSupplier cpuQueueLength = () -> 0;
 
   // Guarded by this.
   private boolean overloaded;
@@ -127,6 +128,14 @@ public final class OverloadLimiter {
     this.targetDelayNanos = targetDelay.toNanos();
     this.queueLength = queueLength;
     periodStartNanos = nowNanos;
+  }
+
+  /**
+   * Excludes as many waiters from the backlog as threads wait for a CPU. They may have their reply
+   * already, and a burst that moves from one queue to the other is no growth.
+   */
+  public void setCpuQueueLength(LongSupplier length) {
+    cpuQueueLength = length;
   }
 
   /** Counts a new transaction, and throws {@link UnavailableException} to refuse it. */
@@ -185,7 +194,8 @@ public final class OverloadLimiter {
     } else {
       long absorbedCount = Math.max(0, arrivedCount - Math.max(0, backlogCount - lastBacklogCount));
       capacityPerNano = (capacityPerNano + absorbedCount / periodNanos) / 2;
-      overloaded = detectOverload(backlogCount, servedCount / periodNanos);
+      long unservedCount = Math.max(0, backlogCount - cpuQueueLength.getAsLong());
+      overloaded = detectOverload(unservedCount, servedCount / periodNanos);
       if (servedCount > 0) {
         usualWaitNanos = Math.min(meanWaitNanos, USUAL_WAIT_DRIFT_FACTOR * usualWaitNanos + 1000);
       }

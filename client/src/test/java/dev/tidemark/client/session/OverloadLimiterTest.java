@@ -88,6 +88,26 @@ class OverloadLimiterTest {
     assertNothingWasRefused();
   }
 
+  @Test
+  void burstWhoseCallersWaitForACpuIsNeverRefused() {
+    // Each of the 20,000 threads is either unstarted, or runnable with its reply.
+    queue.limiter.setCpuQueueLength(() -> 20_000 - endedCount);
+    capacityPerSecond = 100;
+
+    offerLoad(7, 2_500, 0);
+
+    assertNothingWasRefused();
+  }
+
+  @Test
+  void overloadBesideAShortCpuQueueIsRefused() {
+    queue.limiter.setCpuQueueLength(() -> 100);
+
+    offerLoad(7, 4_000, 2_000);
+
+    assertThat(refusedReadCount).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 20_000})
   void fixedNumberOfCallersIsNeverRefused(int callerCount) {
