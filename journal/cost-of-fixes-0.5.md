@@ -1,15 +1,15 @@
 # What the bug fixes of release 0.5 cost
 
-Release 0.4 (0a9530cc) against ff98c44d, 64 commits later. This measures the fixes together, not singly. Later commits are not
-measured.
+Release 0.4 (0a9530cc) against ff98c44d, 64 commits later. This measures the fixes together, not singly. `vandel` was
+[repeated on a quiet host](#vandel-again-on-a-quiet-host) with c92ded15, the last commit before [the speed work](speed-0.5.md).
 
-The host withheld up to 18 of the 32 cores (steal time) in half of the load periods, and more often from 0.4. The medians
+The host withheld up to 18 of the 32 cores (steal time) in half of the first series' load periods, and more often from 0.4. Its medians
 therefore compare the host's conditions more than the commits, and **no lower median below is evidence of a speed-up**.
 
 | Workload | Result |
 |---|---|
 | `publishing`, standalone | No cost is visible in the three runs without steal time, of which only one is of 0.4 |
-| `vandel`, three servers | Undetermined: no run of 0.4 was free of steal time. ff98c44d held every limit in its two runs without it |
+| `vandel`, three servers | On the quiet host, no cost is visible in CPU time, disk writes or median latency. One run of c92ded15 stalled, for an unknown reason |
 | Full backup | The median rate is 6% lower, and outside 0.4's range. The runs of ff98c44d lie on both sides of that range |
 | Restore | The median rate is 31% lower, and just outside 0.4's range. The runs of one commit differ by up to 2.9 times, so the cost is undetermined |
 
@@ -54,6 +54,33 @@ Runs 2, 3 and 5 exceeded the workload's limits. The causes of the failed transac
 | Edit p99 | 132.48 (36.22–228.74) | 9.14 (8.81–297.98) | Below |
 | Servers' CPU | 712 (638–786) | 697 (694–737) | Within |
 | Clients' CPU | 789 (743–835) | 504 (491–779) | Below |
+
+## `vandel` again, on a quiet host
+
+0.4 against c92ded15, on another machine of the same size, whose memory was touched first. Six runs alternated, on new data, with 400
+clients and their caches on the servers' disk. No transaction failed, and the checker found no violation in 11 million loads a run.
+
+```sh
+bin/tidemark bench --objects 300000 --scale 2 --warm-up 30 --duration 30
+```
+
+| Run | Commit | Steal time | Render p50 | Render p99 | Edit p50 | Edit p99 | Re-index p99 | Servers' CPU | Clients' CPU | KB written |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.4 | 0.3 | 0.51 | 3.1 | 3.17 | 16.7 | 95 | 731 | 707 | 20.2 |
+| 2 | c92ded15 | 0.0 | 0.49 | 2.9 | 2.69 | 8.1 | 66 | 736 | 685 | 20.3 |
+| 3 | 0.4 | 0.0 | 0.46 | 2.7 | 2.51 | 7.6 | 59 | 686 | 636 | 20.6 |
+| 4 | c92ded15 | 0.0 | 0.43 | 2.5 | 2.38 | 6.8 | 52 | 661 | 589 | 20.3 |
+| 5 | 0.4 | 0.0 | 0.44 | 2.6 | 2.40 | 7.1 | 55 | 661 | 586 | 20.3 |
+| 6 | c92ded15 | 0.0 | 0.47 | 3.0 | 2.77 | **170** | **629** | 693 | 637 | 20.6 |
+| Median | 0.4 | | 0.46 | 2.7 | 2.51 | 7.6 | 59 | 686 | 636 | 20.3 |
+| Median | c92ded15 | | 0.47 | 2.9 | 2.69 | 8.1 | 66 | 693 | 637 | 20.3 |
+
+Every median of c92ded15 is within 0.4's range. The CPU time of both commits drifted by up to 17% during the series, so a cost of a few
+percent would not show. Run 6 had a commit gap of 108 ms, with normal renders. That resembles [the disk's slow periods](disk-stalls.md),
+but the servers' logs were not kept.
+
+An earlier pair on another host does not count, with 2.0 and 1.3 cores of steal time. The p99 of renders and edits was 15 and 40 for 0.4,
+and 25 and 60 for c92ded15.
 
 ## `publishing` at scale 4, standalone
 
