@@ -148,6 +148,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Each feature on a small and a large input](feature-times.md)
 - [Comparing with Valkey, PostgreSQL and ZEO](peers.md)
 - [Where the main job's time goes](time-table.md)
+- [The speed of release 0.5, before and after](speed-0.5.md)
 - [The hard cases on separate machines, with release 0.5](separate-machines-0.5.md)
 
 ## Testing and the build
