@@ -114,6 +114,17 @@ experiments/plain-retries/run CHECKOUT --objects 334000 --scale 4 --warm-up 25 -
 | | bd9f2bba with `run` instead | 0.78 / **9.4** | 4.0 / **46** | 434 / **2,716** | 2.1 | **48** | 10.5 + 10.0 | 0.0 |
 | 3 | A draft with fewer deltas for reserved votes and more overtakes; does not count | 9.2 / 842 | 42 / 1,877 | 5,612 / 10,297 | 7.2 | 3,679 | 11.2 + 7.3 | 5.5 |
 
+## Later runs, of 5830aade
+
+One run each, all checked. Only the first counts.
+
+| Run | Steal time | Result |
+|---|---|---|
+| `bench publishing --server-count 1 --scale 8 --warm-up 24 --duration 300` | 0.1 | Held, with no failure. The p99 of renders, searches, edits, publishes and re-indexes was 2.3, 3.2, 9.4, 9.8 and 9.9. The old code was not run |
+| Five minutes of `vandel` at 4x | 9.4 | Render p99 1,544; 96,935 failed; 7.6 KB |
+| Plain retries, as in group 1 | 2.9 | Re-index p99 10,101; 3,047 failed; **17.4 attempts**. That may be a regression of 4f6e53b8, which bounds the wait for a reservation |
+| `bench overload --objects 300000 --size-factor 1 --warm-up 8 --period 4 --duration 60 --score 4 --phases all`, with caches in `/dev/shm` | 6.8 | 50% of the peak, and 17.8 s to drain. The old code, with 1.0 of steal time: 51% and 12.7 s. So no gain is shown at this size |
+
 ## What stands in the way
 
 | Obstacle | The measurement that shows it |
