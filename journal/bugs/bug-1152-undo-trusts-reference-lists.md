@@ -11,4 +11,4 @@
 - **Cost:** The undo of a creation loads each object that was written since, once, before its vote. The earlier search already came close
   to that wherever commits share a container such as a catalog; this was not measured.
 - **Also found:** `copyTransactionsFrom` raised `AttributeError` for a `MappingStorage`, whose transactions have no `extension_bytes`.
-- **Test:** `test_undo_finds_a_link_that_no_reference_list_has`. It replaces a test that mocked the added references.
+- **Test:** `test_undo_finds_a_link_that_no_reference_list_has`. `test_undo_reads_the_objects_of_a_commit_without_recorded_links` has a commit in the form of 0.1.

@@ -6,6 +6,6 @@
 - **Cause:** The details' OID was allocated before the vote claimed the chosen ones, and their write replaced the record's in the request.
 - **Fix:** The details take no OID that the commit writes, checks or references. After a collision it claims its stored OIDs, and allocates again.
 - **Checked by reading:** Copies and imports keep the details above the source's OIDs.
-- **Still open:** The details may take an OID that a later commit chooses, which then raises `ConflictError`
-  (`known-bugs/cases/details_take_an_oid_of_a_later_store.py`). Skipping 2^28 OIDs after each collision would soon exceed the servers' limit on claims.
-- **Test:** `test_details_take_no_oid_that_their_commit_stores_or_references`.
+- **Remainder:** The details could take an OID that a later commit chose, which then raised `ConflictError`. The first commit that shows a chosen
+  OID now leaves [the gaps of a copy](../zodb-oid-gaps.md), once for each database.
+- **Tests:** `test_details_take_no_oid_that_their_commit_stores_or_references`, `test_details_take_no_oid_that_a_later_commit_stores`.

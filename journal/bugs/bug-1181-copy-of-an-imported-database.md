@@ -9,8 +9,7 @@
 - **Fix:** Both scan the source, and make any distant claim before the first commit. The storage finds a loop's source on the call stack.
 - **Also found:** `copyTransactionsFrom` returned without an error, and without copying anything, if its source was a `FileIterator`. The scan had
   exhausted it. A source that is an iterator is no longer scanned.
-- **Rejected:** Moving the range when the source passes it. The state holds one boundary, by which the iterator tells deleted blobs from
-  deleted objects.
-- **Still open:** An incremental copy, or a loop that is not ZODB's, raises at the source's gap
-  (`known-bugs/cases/incremental_copy_stops_at_skipped_oids.py`).
-- **Tests:** `test_copy_of_an_imported_database`, `test_source_that_can_be_iterated_only_once`.
+- **Remainder:** An incremental copy, or a loop that is not ZODB's, still raised at the source's gap, since the source's new objects had the OIDs
+  of the copy's details. They now start [above a second gap](../zodb-oid-gaps.md), and the copy moves its range past them.
+- **Tests:** `test_copy_of_an_imported_database`, `test_source_that_can_be_iterated_only_once`, `test_copy_follows_a_source_past_its_skipped_oids`,
+  `test_copy_keeps_its_blobs_where_the_source_has_other_objects`.

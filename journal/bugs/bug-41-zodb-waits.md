@@ -63,7 +63,7 @@ databases would commit once a second without any fault, to an object that mounts
 replies are the same whether the holder waits for one of them or is only slow. But a third way ends their locks too. Once another resource
 has committed, the transaction's outcome is decided, so after 1 s it finishes the later databases, and then waits for the first with no
 lock held. A competitor is still voting, and gets an ordinary conflict. While no resource has committed, it releases them as before, because
-a conflict then saves nothing at all. The call stack tells which case it is, [except for a one-phase resource](bug-1183-lost-vote-after-one-phase-resource.md). A repeated vote is also sent again after the agent's timeout,
+a conflict then saves nothing at all. The call stack tells which case it is, and [an unknown resource counts as committed](bug-1183-lost-vote-after-one-phase-resource.md). A repeated vote is also sent again after the agent's timeout,
 for up to 60 s, if the cluster answers: a holder of 15 s had ended it without any conflict.
 
 **Cost.** If the first database then does conflict, the later ones are saved beside the earlier resource. Before, only that resource was.

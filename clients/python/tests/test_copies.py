@@ -1,5 +1,6 @@
 """Moves a site with ``copyTransactionsFrom``, as zodbconvert does."""
 
+import shutil
 import subprocess
 import sys
 import time
@@ -19,10 +20,12 @@ from ZODB.blob import Blob, copyTransactionsFromTo
 from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError, UndoError
+from ZODB.serialize import ObjectWriter
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
 from tidemark_zodb.agent import AgentConnection
+from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
 
@@ -453,3 +456,69 @@ def test_source_that_can_be_iterated_only_once(deployment, tmp_path, uses_zodb_l
         assert destination.lastTransaction() == database.lastTransaction()
     with closing(ZODB.DB(destination)) as database, database.transaction() as connection:
         assert connection.root()["home"]["title"] == "Home"
+
+
+def copy_with_own_loop(source, destination):
+    """The destination cannot find the source of this loop, and so cannot scan it."""
+    start = p64(u64(destination.lastTransaction()) + 1)
+    for transaction in source.iterator(start):
+        destination.tpc_begin(transaction, transaction.tid, transaction.status)
+        for record in transaction:
+            arguments = record.oid, record.tid, record.data
+            if destination.is_blob_record(record.data):
+                path = Path(destination.temporaryDirectory(), f"copy-{time.monotonic_ns()}")
+                shutil.copyfile(source.loadBlob(record.oid, record.tid), path)
+                destination.restoreBlob(*arguments, str(path), None, transaction)
+            else:
+                destination.restore(*arguments, "", None, transaction)
+        destination.tpc_vote(transaction)
+        destination.tpc_finish(transaction)
+
+
+@pytest.mark.parametrize("copy_function", [copy_incrementally, copy_with_own_loop])
+def test_copy_follows_a_source_past_its_skipped_oids(
+    create_deployment, source, tmp_path, copy_function
+):
+    """The site moves twice, and each new database follows its predecessor first."""
+    storage = TidemarkStorage(create_deployment().socket_path)
+    import_file_storage(source.storage.getName(), storage, bytes, str(tmp_path / "blobs"))
+    for move_index in range(2 if copy_function is copy_incrementally else 1):
+        successor = TidemarkStorage(create_deployment().socket_path)
+        copy_function(storage, successor)
+        with closing(ZODB.DB(storage)) as database:
+            for page_index in range(3):
+                add_page(database, f"page {move_index}.{page_index}")
+                copy_function(storage, successor)
+            expected_pages = list_pages(database)
+        storage = successor
+    with closing(ZODB.DB(storage)) as database:
+        assert list_pages(database) == expected_pages
+        add_page(database, "own")
+        assert list_pages(database)["own"][0] > max(page[0] for page in expected_pages.values())
+
+
+def test_copy_keeps_its_blobs_where_the_source_has_other_objects(deployment, source):
+    def copy_record(oid, record):
+        serial, transaction = p64(u64(storage.lastTransaction()) + 1), TransactionMetaData()
+        storage.tpc_begin(transaction, serial)
+        try:
+            storage.restore(oid, serial, record, "", None, transaction)
+            storage.tpc_vote(transaction)
+            storage.tpc_finish(transaction)
+        finally:
+            storage.tpc_abort(transaction)
+
+    storage = TidemarkStorage(deployment.socket_path)
+    storage.copyTransactionsFrom(source.storage)
+    record = ObjectWriter().serialize(PersistentMapping())
+    file_oid = open_connection(source)[1]["home"]["file"]._p_oid
+    blob_oid = RevisionReader(storage._pool).load_current(file_oid).blob_oid
+    with pytest.raises(StorageError, match="The source has reached OID"):
+        copy_record(blob_oid, record)
+    copy_record(blob_oid, None)
+    copy_record(p64(u64(blob_oid) + 2**24), record)  # It moves the OIDs of further blobs.
+    copy_record(blob_oid, None)
+    with pytest.raises(StorageError, match="cannot change"):
+        copy_record(blob_oid, record)
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)

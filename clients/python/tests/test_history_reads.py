@@ -17,7 +17,7 @@ from persistent.mapping import PersistentMapping
 from test_blobs import write_blob
 from ZODB.blob import Blob, is_blob_record
 from ZODB.FileStorage import FileStorage
-from ZODB.POSException import POSError, POSKeyError
+from ZODB.POSException import POSError, POSKeyError, ReadConflictError
 from ZODB.serialize import ObjectWriter
 from ZODB.utils import load_current, p64, u64, z64
 
@@ -122,8 +122,14 @@ def check_iterator_with_start(site, storage, oid, serial):
 
 
 def check_iterator_with_stop(site, storage, oid, serial):
-    state = read_transactions(site, storage, stop=serial)
-    assert state == site.get_state(serial)
+    try:
+        state = read_transactions(site, storage, stop=serial)
+    except ReadConflictError as error:
+        if "is no longer retained: the oldest revision" not in str(error):
+            raise
+        assert serial < site.expired_serial
+    else:
+        assert state == site.get_state(serial)
 
 
 def check_export(site, storage, oid, serial):
@@ -195,9 +201,7 @@ def run_checks(site, monkeypatch, inject_fault=None):
         try:
             check(site, storage, oid, serial)
         except POSError as error:
-            is_expired = (check is check_load_before and site.is_expired(oid, serial)) or (
-                check is check_iterator_with_stop and serial < site.expired_serial
-            )
+            is_expired = check is check_load_before and site.is_expired(oid, serial)
             if isinstance(error, POSKeyError) or not (
                 is_expired or inject_fault in BREAKING_FAULTS
             ):

@@ -7,11 +7,12 @@ from contextlib import suppress
 
 import pytest
 import transaction
+import ZODB
 from BTrees.Length import Length
 from helpers import Resource, open_connection, open_database
 from ZODB.POSException import ConflictError
 
-from tidemark_zodb import FinishFailedError
+from tidemark_zodb import FinishFailedError, TidemarkStorage
 from tidemark_zodb.agent import AgentConnection
 
 
@@ -32,7 +33,7 @@ def restart_server(deployment):
     deployment.start_servers()
 
 
-def increment_counts(databases, resource, owner=None):
+def increment_counts(databases, resource=None, owner=None):
     """Write mergeable counts. ``owner`` is written to the last database, and cannot be merged."""
     manager = transaction.TransactionManager()
     with manager as current:
@@ -41,12 +42,29 @@ def increment_counts(databases, resource, owner=None):
             root["count"].change(1)
         if owner is not None:
             roots[-1]["owner"] = owner
-        current.join(resource)
+        if resource is not None:
+            current.join(resource)
 
 
-def commit_with_competitor(
-    deployments_by_database, owners=(None, None), has_earlier_resource=False
-):
+def call_before_next_finish(action):
+    """Unlike a ``Resource``, this leaves the transaction with only its databases."""
+
+    def call_and_finish(storage, *arguments):
+        TidemarkStorage.tpc_finish = finish
+        action()
+        return finish(storage, *arguments)
+
+    finish, TidemarkStorage.tpc_finish = TidemarkStorage.tpc_finish, call_and_finish
+
+
+def create_unchanged_resource(database):
+    """Return a connection that sorts first, and commits without a write."""
+    connection = database.open(transaction.TransactionManager())
+    connection.sortKey = lambda: "0"
+    return connection
+
+
+def commit_with_competitor(deployments_by_database, owners=(None, None), resource_kind=None):
     """Lose the first vote to a competitor, which then waits in the second database."""
 
     def start_competitor():
@@ -57,9 +75,13 @@ def commit_with_competitor(
         assert has_first_vote.wait(120)
 
     databases, competitors, has_first_vote = list(deployments_by_database), [], threading.Event()
-    resource = Resource("~", on_vote=start_competitor)
-    if has_earlier_resource:
+    if resource_kind == "finished":
         resource = Resource("0", on_finish=start_competitor)
+    elif resource_kind == "one-phase":
+        resource = Resource("~", on_vote=start_competitor)
+    else:
+        call_before_next_finish(start_competitor)
+        resource = create_unchanged_resource(ZODB.DB(None)) if resource_kind else None
     with ThreadPoolExecutor() as executor:
         try:
             increment_counts(databases, resource, owners[0])
@@ -71,8 +93,9 @@ def get_counts(databases):
     return [open_connection(database)[1]["count"]() for database in databases]
 
 
-def test_lost_vote_does_not_deadlock_two_databases(deployments_by_database):
-    commit_with_competitor(deployments_by_database)
+@pytest.mark.parametrize("resource_kind", [None, "one-phase"])
+def test_lost_vote_does_not_deadlock_two_databases(deployments_by_database, resource_kind):
+    commit_with_competitor(deployments_by_database, resource_kind=resource_kind)
     assert get_counts(deployments_by_database) == [2, 2]
 
 
@@ -95,22 +118,30 @@ def test_lost_vote_is_repeated_behind_a_queue_of_competitors(deployments_by_data
     assert get_counts(databases) == [competitor_count + 1] * 2
 
 
-def test_conflict_of_an_aborted_later_vote_saves_neither_database(deployments_by_database):
+@pytest.mark.parametrize("resource_kind", [None, "unchanged"])
+def test_conflict_of_an_aborted_later_vote_saves_neither_database(
+    deployments_by_database, resource_kind
+):
     with pytest.raises(FinishFailedError, match="ConflictError"):
-        commit_with_competitor(deployments_by_database, ("first", "competitor"))
+        commit_with_competitor(deployments_by_database, ("first", "competitor"), resource_kind)
     assert get_counts(deployments_by_database) == [1, 1]
 
 
-def test_deadlock_after_a_finished_resource_saves_both_databases(deployments_by_database):
+@pytest.mark.parametrize("resource_kind", ["finished", "one-phase"])
+def test_deadlock_after_a_committed_resource_saves_both_databases(
+    deployments_by_database, resource_kind
+):
     """The competitor is still voting, so its conflict is an ordinary one."""
     with pytest.raises(ConflictError):
-        commit_with_competitor(deployments_by_database, ("first", "competitor"), True)
+        commit_with_competitor(deployments_by_database, ("first", "competitor"), resource_kind)
     assert get_counts(deployments_by_database) == [1, 1]
     assert open_connection(list(deployments_by_database)[1])[1]["owner"] == "first"
 
 
-@pytest.mark.parametrize("hold_seconds", [3, 15])
-def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database, hold_seconds):
+@pytest.mark.parametrize(("hold_seconds", "is_one_phase"), [(3, False), (15, False), (3, True)])
+def test_slow_repeated_vote_keeps_the_later_vote(
+    deployments_by_database, hold_seconds, is_one_phase
+):
     """The agent waits 10 s for the locks of one vote."""
 
     def write_second_database():
@@ -133,9 +164,12 @@ def test_slow_repeated_vote_keeps_the_later_vote(deployments_by_database, hold_s
 
     first, second = deployments_by_database
     has_first_vote = threading.Event()
+    # Either resource commits before both databases.
+    resource = Resource("0", on_finish=lose_first_vote)
+    if is_one_phase:
+        resource = Resource("~", on_vote=lose_first_vote)
     with ThreadPoolExecutor() as executor:
-        # This resource commits before both databases.
-        increment_counts([first, second], Resource("0", on_finish=lose_first_vote), "writer")
+        increment_counts([first, second], resource, "writer")
     assert get_counts([first, second]) == [1, 1]
 
 

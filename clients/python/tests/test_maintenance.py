@@ -1,7 +1,9 @@
 """Undo, pack, iteration over records and the URI, beyond ZODB's own tests."""
 
 import importlib.metadata
+import io
 import pickle
+import struct
 import time
 from contextlib import closing
 
@@ -21,7 +23,7 @@ from ZODB.POSException import (
 from ZODB.serialize import ObjectWriter, referencesf
 from ZODB.utils import load_current, p64, u64, z64
 
-from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage
+from tidemark_zodb import AgentError, FinishFailedError, TidemarkStorage, agent
 from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.transfer import export_file_storage, import_file_storage
@@ -56,6 +58,31 @@ class TestSharedDatabase:
         with pytest.raises(POSKeyError):
             load_current(database.storage, article._p_oid)
         assert [entry["size"] > 0 for entry in database.history(article._p_oid, 9)] == [False, True]
+
+    def test_undo_reads_the_objects_of_a_commit_without_recorded_links(self, database, monkeypatch):
+        """A commit of release 0.1 has no reference lists, and the agent lists -1 as its links."""
+
+        def list_without_links(connection, request, *arguments):
+            reply = send_request(connection, request, *arguments)
+            if not request.startswith(agent._LIST_COMMITS):
+                return reply
+            body, entries = io.BytesIO(reply), []
+            while packed_tid := body.read(8):
+                _, _, oids, _ = (agent._read_counted(body, size) for size in (1, 1, 8, 8))
+                counts = struct.pack(">III", 0, 0, len(oids) // 8)
+                entries.append(packed_tid + counts + oids + struct.pack(">Iq", 1, -1))
+            return b"".join(entries)
+
+        manager, root = open_connection(database)
+        with manager:
+            root["news"]["article"] = PersistentMapping()
+        with monkeypatch.context() as patches, manager:
+            patches.setattr(WriteBuilder, "find_references", lambda *_: None)
+            root["home"]["featured"] = root["news"]["article"]
+        send_request = agent.AgentConnection._call
+        monkeypatch.setattr(agent.AgentConnection, "_call", list_without_links)
+        with pytest.raises(UndoError, match="has linked the object"):
+            undo_commit(database, 1)
 
     def test_undo_keeps_an_object_with_a_second_key_in_its_tree(self, database):
         manager, root = open_connection(database)

@@ -7,6 +7,7 @@ import ZODB
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.Connection import TransactionMetaData
+from ZODB.serialize import ObjectWriter
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage
@@ -69,3 +70,30 @@ def test_details_take_no_oid_that_their_commit_stores_or_references(deployment, 
 
         assert [load_current(storage, p64(oid))[0] for oid in range(11)] == records
         assert storage.history(z64)[0]["description"] == b"migration"
+
+
+@pytest.mark.parametrize("has_root", [False, True])
+def test_details_take_no_oid_that_a_later_commit_stores(deployment, has_root):
+    if has_root:
+        ZODB.DB(TidemarkStorage(deployment.socket_path)).close()
+    record = ObjectWriter().serialize(PersistentMapping())
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        for oid in *range(int(has_root), 10), 100_000, 50:
+            commit = TransactionMetaData(description=f"migrate {oid}")
+            storage.tpc_begin(commit)
+            storage.store(p64(oid), z64, record, "", commit)
+            storage.tpc_vote(commit)
+            storage.tpc_finish(commit)
+            assert storage.history(p64(oid))[0]["description"] == commit.description
+
+
+def test_details_of_allocated_objects_leave_no_gap(deployment):
+    record = ObjectWriter().serialize(PersistentMapping())
+    with open_database(deployment) as database:
+        for _ in range(3):
+            oid, commit = database.storage.new_oid(), TransactionMetaData(description="create")
+            database.storage.tpc_begin(commit)
+            database.storage.store(oid, z64, record, "", commit)
+            database.storage.tpc_vote(commit)
+            database.storage.tpc_finish(commit)
+        assert u64(database.storage.new_oid()) < 2**20

@@ -2,6 +2,7 @@ from contextlib import closing
 
 import pytest
 import ZODB
+import ZODB.config
 from BTrees.Length import Length
 from helpers import open_connection
 from ZODB.DemoStorage import DemoStorage
@@ -276,3 +277,11 @@ def test_wrapper_that_encrypts_metadata_is_not_bypassed(shared_deployment, field
             setattr(transaction, field, {"key": "secret"} if field == "extension" else "secret")
             connection.root()["value"] = field
         assert "secret" not in repr(database.history(z64))
+
+
+def test_blobstorage_section_is_refused_with_a_message(tmp_path):
+    section = f"<blobstorage>\nblob-dir {tmp_path}\n{{}}\n</blobstorage>"
+    ZODB.config.storageFromString(section.format("<mappingstorage/>")).close()
+    base = "<tidemark>\nsocket agent.sock\n</tidemark>"
+    with pytest.raises(Unsupported, match="remove <blobstorage>"):
+        ZODB.config.storageFromString("%import tidemark_zodb\n" + section.format(base))

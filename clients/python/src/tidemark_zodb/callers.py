@@ -82,10 +82,16 @@ def find_copy_source() -> IStorageIteration | None:
     return None if frame is None else frame.f_locals["source"]
 
 
-def has_finished_resource() -> bool:
-    """Return whether another resource of the transaction precedes the calling ``tpc_finish``."""
+def list_resources() -> list[Any]:
+    """Return the resources of the calling two-phase commit in their order, or none outside one."""
     frame = find_calling_frame(Transaction, "_commitResources")
-    return frame is not None and frame.f_locals["rm"] is not frame.f_locals["L"][0]
+    return [] if frame is None else frame.f_locals["L"]
+
+
+def find_finishing_resource() -> object:
+    """Return the resource whose ``tpc_finish`` is calling, or None outside a two-phase commit."""
+    frame = find_calling_frame(Transaction, "_commitResources")
+    return None if frame is None else frame.f_locals["rm"]
 
 
 def is_followed_by_begin(connection: Connection) -> bool:

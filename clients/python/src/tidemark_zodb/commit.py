@@ -6,6 +6,7 @@ import os
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from operator import methodcaller
 
 from transaction import Transaction
 from ZODB.POSException import ConflictError, POSError, ReadConflictError, StorageTransactionError
@@ -13,6 +14,7 @@ from ZODB.utils import p64, u64, z64
 
 from tidemark_zodb.agent import (
     MAX_CONFLICT_OIDS,
+    NO_SNAPSHOT,
     AgentConnection,
     DanglingReference,
     VoteConflict,
@@ -20,11 +22,14 @@ from tidemark_zodb.agent import (
     Write,
     check_commit_limits,
 )
-from tidemark_zodb.callers import find_caller, has_finished_resource
+from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
 from tidemark_zodb.metadata import STATE_LABEL, CommitDetails, encode_stored_details
+from tidemark_zodb.oids import BLOB_OID_DISTANCE, skip_chosen_oids
 from tidemark_zodb.pool import ConnectionPool
+from tidemark_zodb.records import decode_record
+from tidemark_zodb.resources import TransactionResources
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import MAX_TID
@@ -83,6 +88,7 @@ class PendingCommit:
         self._may_merge = True
         # The same transaction's next vote, in another database.
         self._next_commit: PendingCommit | None = None
+        self._resources: TransactionResources | None = None
         self._details = CommitDetails()
         # The OID that ends the reference list of each record, and the writes of the details.
         self._details_oids: dict[bytes, bytes] = {}
@@ -104,9 +110,16 @@ class PendingCommit:
         self._stored_bytes = stored_bytes
         self.stores[oid] = store
 
+    def find_record(self, oid: bytes) -> bytes | None:
+        """Return the record that this commit stores for ``oid``, after any merge."""
+        if oid in self.merged_oids:
+            return decode_record(self.writes[oid].stored_bytes or b"", 0)[0]
+        return self.stores[oid].record if oid in self.stores else None
+
     def vote(self, builder: WriteBuilder, details: CommitDetails, may_merge_later: bool) -> None:
         if self._builder is None:
             self._record_vote_order()
+            self._resources = TransactionResources()
         self._has_voted = False
         self._may_merge = True
         self._builder = builder
@@ -146,14 +159,30 @@ class PendingCommit:
         if self.min_details_oid is not None:
             # The vote claims them.
             return max(self.min_details_oid, self._pool.call(AgentConnection.get_oid_limit))
-        while True:
-            first_oid = self._pool.call(lambda connection: connection.allocate_oids(count))
-            if not self._uses_any_oid({p64(oid) for oid in range(first_oid, first_oid + count)}):
-                return first_oid
-            # The caller chose OIDs without ``new_oid``, and only the vote would claim them.
+        allocate_oids = methodcaller("allocate_oids", count)
+        first_oid: int = self._pool.call(allocate_oids)
+        if first_oid < BLOB_OID_DISTANCE and self._has_chosen_oid(first_oid, count):
+            skip_chosen_oids(self._pool, max(first_oid, u64(max(self.stores))))
+            first_oid = self._pool.call(allocate_oids)
+        while self._uses_any_oid(first_oid, count):
+            # Only the vote would claim the chosen OIDs.
             self._pool.call(lambda connection: connection.claim_oids(u64(max(self.stores))))
+            first_oid = self._pool.call(allocate_oids)
+        return first_oid
 
-    def _uses_any_oid(self, oids: set[bytes]) -> bool:
+    def _has_chosen_oid(self, first_oid: int, count: int) -> bool:
+        """Return whether the caller has bypassed ``new_oid``, by OIDs that were just allocated."""
+        assert self._builder is not None
+        return self._uses_any_oid(first_oid, count) or (
+            self._builder.snapshot == NO_SNAPSHOT
+            and any(
+                self.writes[oid].read_tid == 0 and not 0 < u64(oid) < first_oid
+                for oid in self.stores
+            )
+        )
+
+    def _uses_any_oid(self, first_oid: int, count: int) -> bool:
+        oids = {p64(oid) for oid in range(first_oid, first_oid + count)}
         return any(oid in self.writes or oid in self.checks for oid in oids) or any(
             not oids.isdisjoint(write.referenced_oids or ()) for write in self.writes.values()
         )
@@ -276,11 +305,12 @@ class PendingCommit:
     def _release_later_votes(self) -> None:
         """End the locks for which the holder of this database's locks may be waiting.
 
-        While no resource has committed, an abort keeps the transaction atomic. Afterwards it could
-        only lose commits that are certain to succeed, so those are finished.
+        While no resource can have committed, an abort keeps the transaction atomic. Otherwise it
+        could lose commits that are certain to succeed, so those are finished.
         """
         commits = self._list_later_commits()
-        if not has_finished_resource():
+        assert self._resources is not None
+        if not self._resources.may_have_committed():
             for commit in commits:
                 commit._abort_vote()
             return
@@ -368,9 +398,12 @@ class PendingCommit:
             elif not self.overwrites:
                 self._resolve_conflict(builder, oid, may_merge)
             elif oid in self.writes:
-                self.writes[oid] = self.writes[oid]._replace(read_tid=oids[oid])
-                # The conflict does not tell whether that revision is a deletion.
-                self.undone_tids.update(filter(None, [oids[oid]]))
+                self._overwrite_version(oid, oids[oid])
+
+    def _overwrite_version(self, oid: bytes, current_tid: int) -> None:
+        self.writes[oid] = self.writes[oid]._replace(read_tid=current_tid)
+        # The conflict does not tell whether that version is a deletion.
+        self.undone_tids.update(filter(None, [current_tid]))
 
     def _find_conflicting_oids(
         self, builder: WriteBuilder, conflict: VoteConflict

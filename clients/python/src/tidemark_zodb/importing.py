@@ -21,9 +21,10 @@ from tidemark_zodb.commit import PendingCommit, StateUpdate, commit_state, commi
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import AgentError
 from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
+from tidemark_zodb.oids import BLOB_OID_DISTANCE
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import RecordTransform, find_references, find_weak_references
-from tidemark_zodb.restoring import BLOB_OID_DISTANCE, has_objects, reserve_blob_oids
+from tidemark_zodb.restoring import has_objects, reserve_blob_oids
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import prefetch_objects
 from tidemark_zodb.serials import MAX_TID, to_serial

@@ -18,6 +18,7 @@ from tidemark_zodb.callers import find_copy_source
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
+from tidemark_zodb.oids import BLOB_OID_DISTANCE, MOVED_BLOB_OID_DISTANCE
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import IDENTITY, RecordTransform, find_references, find_weak_references
 from tidemark_zodb.revisions import RevisionReader
@@ -32,9 +33,6 @@ from tidemark_zodb.state import (
     decode_state,
     encode_state,
 )
-
-# Blobs take OIDs too. The source may create this many objects before it reaches them.
-BLOB_OID_DISTANCE = 2**28
 
 # After a database's first commit, the servers refuse a claim above about 2^29. For a source with
 # higher OIDs than this one, the blobs' OIDs are therefore reserved before that commit.
@@ -149,11 +147,7 @@ class CopiedCommit(PendingCommit):
     def _separate_blob_oids(self) -> None:
         highest_oid = max(self.stores, default=z64)
         if z64 < self._state.first_blob_oid <= highest_oid:
-            raise StorageError(
-                f"The source has reached OID {oid_repr(highest_oid)}, but the copy's blobs have"
-                f" the OIDs from {oid_repr(self._state.first_blob_oid)}; copy into a new database"
-                " with TidemarkStorage.copyTransactionsFrom"
-            )
+            self._move_blob_oids(highest_oid)
         if self._state.first_blob_oid != z64:
             # After a restart, each higher claim among the reserved OIDs would wait for 3.3 s.
             last_oid = u64(self._state.first_blob_oid) - 1
@@ -163,12 +157,39 @@ class CopiedCommit(PendingCommit):
         )
         if has_blob and self._state.first_blob_oid == z64:
             self._pool.call(lambda connection: connection.claim_oids(u64(highest_oid)))
-            first_oid = reserve_blob_oids(self._pool)
-            self._state = self._state._replace(first_blob_oid=first_oid)
-            if not self._is_resumed:  # Otherwise the last part stores the state.
-                self._state = commit_state(
-                    self._pool, lambda state: state._replace(first_blob_oid=first_oid)
+            self._store_first_blob_oid(reserve_blob_oids(self._pool))
+
+    def _move_blob_oids(self, highest_oid: bytes) -> None:
+        """Put further blobs above ``highest_oid``, if the source has jumped past the present ones.
+
+        The state precedes the claim, since a resumed copy would take claimed OIDs for blobs.
+        """
+        first_oid = self._state.first_blob_oid
+        end_oid = p64(self._pool.call(lambda connection: connection.get_oid_limit()))
+        for oid, store in self.stores.items():
+            if store.record is not None and first_oid <= oid < end_oid:
+                raise StorageError(
+                    f"The source has reached OID {oid_repr(oid)}, but the copy's blobs have the"
+                    f" OIDs from {oid_repr(first_oid)} to {oid_repr(end_oid)}; copy into a new"
+                    " database with TidemarkStorage.copyTransactionsFrom"
                 )
+        if highest_oid >= end_oid:
+            self._store_first_blob_oid(p64(u64(highest_oid) + MOVED_BLOB_OID_DISTANCE))
+
+    def _store_first_blob_oid(self, first_oid: bytes) -> None:
+        self._state = self._state._replace(first_blob_oid=first_oid)
+        if not self._is_resumed:  # Otherwise the last part stores the state.
+            self._state = commit_state(
+                self._pool, lambda state: state._replace(first_blob_oid=first_oid)
+            )
+
+    def _overwrite_version(self, oid: bytes, current_tid: int) -> None:
+        store = self.stores.get(oid)
+        if store is not None and store.record is None and store.read_tid == 0:
+            # No load shows that version, so it is a blob of this copy. The source deletes its own.
+            del self.stores[oid], self.writes[oid]
+        else:
+            super()._overwrite_version(oid, current_tid)
 
     def _find_read_tids(self) -> None:
         """Spare the vote a conflict for each 4,096 objects."""

@@ -146,10 +146,16 @@ class SnapshotTracker:
         if self.was_polled:
             self._unsaved_oids.add(oid)
 
+    def record_reload(self, oid: bytes) -> None:
+        """Note that ZODB has loaded what the running commit stores, which a merge may replace."""
+        self.record_store(oid)
+        if self._oids_loaded_in_commit is not None:
+            self._oids_loaded_in_commit.add(oid)
+
     def record_commit(self, tid: int, merged_oids: set[bytes], superseded_oids: set[bytes]) -> None:
         """Note a saved commit. It merged ``merged_oids`` in its vote, ``superseded_oids`` later."""
         self._mark_dirty()
-        # ZODB gives the commit's serial also to a stored object that it reloaded from the snapshot.
+        # ZODB gives the commit's serial also to a stored object that it has reloaded.
         reloaded_oids = self._unsaved_oids.intersection(self._oids_loaded_in_commit or ())
         self._superseded_oids.update(superseded_oids, reloaded_oids)
         self._own_commit_tid = tid

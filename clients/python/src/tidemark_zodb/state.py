@@ -30,7 +30,7 @@ class DatabaseState(NamedTuple):
     copied_serial: bytes = z64
     # Up to this TID, the serials of revisions differ from those of their commits.
     copy_end_tid: int = 0
-    # The copy's blobs take OIDs from here on, so its source must stay below. Zero without a blob.
+    # The copy's latest blobs take OIDs from here on, as oids.py describes. Zero without a blob.
     first_blob_oid: bytes = z64
     # Revisions that were replaced at or before this serial are not offered.
     pack_serial: bytes = z64

@@ -243,6 +243,8 @@ class TidemarkStorage:
             record, serial = found
         elif oid == PROBE_OID and (probe_record := find_probe_record()) is not None:
             record, serial = probe_record, z64
+        elif self._commits and (uncommitted := self._find_uncommitted(oid)):
+            record, serial = uncommitted.record or b"", uncommitted.read_serial
         elif self._reads_snapshots:
             stored_bytes, start_tid, _ = self._snapshots.load(oid)
             if stored_bytes is None:
@@ -254,6 +256,14 @@ class TidemarkStorage:
         if self._checks_pickles:
             check_record_is_pickle(oid, record)
         return record, serial
+
+    def _find_uncommitted(self, oid: bytes) -> Store | None:
+        """Return what the connection's running commit stores, for a reload of that object."""
+        for commit in self._commits.values() if self._connection is not None else ():
+            if (record := commit.find_record(oid)) is not None:
+                self._snapshots.record_reload(oid)
+                return commit.stores[oid]._replace(record=record)
+        return None
 
     def loadBefore(self, oid: bytes, tid: bytes) -> tuple[bytes, bytes, bytes | None] | None:
         try:
@@ -342,6 +352,9 @@ class TidemarkStorage:
     def loadBlob(self, oid: bytes, serial: bytes) -> str:
         self._check_blobs_are_wrapped()
         check_savepoint_has_no_blob(oid)
+        uncommitted = self._find_uncommitted(oid)
+        if uncommitted and uncommitted.blob_path and uncommitted.read_serial == serial:
+            return uncommitted.blob_path
         revision = None
         if self._reads_snapshots:
             self._active_blobs.add_oid(oid)

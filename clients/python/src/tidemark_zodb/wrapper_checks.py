@@ -4,16 +4,18 @@ A wrapper need not call ``registerDB``, so these checks observe what the whole s
 """
 
 import contextlib
+import functools
 import pickle
 from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 from persistent.mapping import PersistentMapping
+from ZODB.blob import BlobStorage
 from ZODB.Connection import Connection, TransactionMetaData
 from ZODB.DB import DB
 from ZODB.DemoStorage import DemoStorage
-from ZODB.interfaces import IMVCCStorage, IStorage, IStorageWrapper
+from ZODB.interfaces import IBlobStorage, IMVCCStorage, IStorage, IStorageWrapper
 from ZODB.mvccadapter import MVCCAdapterInstance
 from ZODB.POSException import Unsupported
 from ZODB.utils import oid_repr, z64
@@ -55,6 +57,23 @@ class ProbeStored(Exception):
         fields = transaction.user, transaction.description, transaction.extension_bytes
         # Whether a wrapper has encrypted or removed the user, the description or the extension.
         self.hides_metadata = not all(_PROBE_TEXT in repr(each) for each in fields)
+
+
+def patch_blob_wrapper() -> None:
+    """Give a message to the assertion with which ``BlobStorage`` refuses the storage."""
+    initialize_wrapper = BlobStorage.__init__
+
+    @functools.wraps(initialize_wrapper)
+    def check_and_initialize(
+        self: BlobStorage, base_directory: str, storage: IStorage, layout: str = "automatic"
+    ) -> None:
+        if IBlobStorage.providedBy(storage) and storage.getName().startswith("tidemark:"):
+            raise Unsupported(
+                f"{storage.getName()} stores blobs itself; remove <blobstorage> or BlobStorage"
+            )
+        initialize_wrapper(self, base_directory, storage, layout)
+
+    BlobStorage.__init__ = check_and_initialize
 
 
 def check_snapshots_are_exposed(registered_wrapper: IStorageWrapper | None) -> None:
