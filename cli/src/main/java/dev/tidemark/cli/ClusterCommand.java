@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +86,8 @@ final class ClusterCommand {
     @Option(
         names = "--jvm-option",
         paramLabel = "OPTION",
-        description = "Pass an option to the servers' JVMs, as in --jvm-option=-Xmx4g. Repeatable.")
+        description =
+            "Pass an option to the servers' JVMs, after those of TIDEMARK_JAVA_OPTIONS, as in --jvm-option=-Xmx4g. Repeatable.")
     private List<String> jvmOptions = new ArrayList<>();
 
     @Override
@@ -95,11 +99,17 @@ final class ClusterCommand {
           LocalCluster cluster = builder.create()) {
         checkFlagsMatch(cluster);
         startOrRollBack(cluster);
+        List<Integer> runningIndexes =
+            cluster.getServerIndexes().stream()
+                .filter(index -> cluster.getProcess(index).isPresent())
+                .toList();
         StartResult result =
             new StartResult(
                 cluster.getDirectory().path().toString(),
-                cluster.getServers(),
-                cluster.getServerIndexes().stream()
+                runningIndexes.stream()
+                    .map(cluster::getClientAddress)
+                    .collect(Collectors.joining(",")),
+                runningIndexes.stream()
                     .flatMap(index -> cluster.getProcess(index).stream())
                     .map(ProcessHandle::pid)
                     .toList(),
@@ -133,10 +143,18 @@ final class ClusterCommand {
               .serverCount(count)
               .firstPort(port)
               .tls(tls)
-              .jvmOptions(_ -> jvmOptions)
+              .jvmOptions(_ -> listJvmOptions())
               .detached(true);
       settings.forEach(builder::setting);
       return builder;
+    }
+
+    private List<String> listJvmOptions() {
+      String variable = System.getenv().getOrDefault("TIDEMARK_JAVA_OPTIONS", "");
+      return Stream.concat(
+              Pattern.compile("\\s+").splitAsStream(variable).filter(option -> !option.isEmpty()),
+              jvmOptions.stream())
+          .toList();
     }
 
     /** Refuses flags that an existing cluster would silently ignore. */

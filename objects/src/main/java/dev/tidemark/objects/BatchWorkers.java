@@ -3,6 +3,7 @@ package dev.tidemark.objects;
 import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.client.internal.CallerProgress;
+import dev.tidemark.client.internal.TransactionCaller;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -48,7 +49,8 @@ record BatchWorkers(int threadCount) {
             sourceLock.unlock();
           }
         };
-    new ParallelLoop(task -> DaemonThreads.createThread("tidemark-bulk", task).start(), threadCount)
+    String caller = TransactionCaller.findCaller();
+    new ParallelLoop(task -> startWorker(task, caller), threadCount)
         .forEachIndex(
             threadCount,
             _ -> {
@@ -62,5 +64,15 @@ record BatchWorkers(int threadCount) {
                 stopped.set(true);
               }
             });
+  }
+
+  private static void startWorker(Runnable task, String caller) {
+    Supplier<Boolean> operation =
+        () -> {
+          task.run();
+          return true;
+        };
+    DaemonThreads.createThread("tidemark-bulk", () -> TransactionCaller.callAs(caller, operation))
+        .start();
   }
 }

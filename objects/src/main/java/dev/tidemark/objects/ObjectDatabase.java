@@ -4,6 +4,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.client.internal.LaggingSnapshotException;
 import dev.tidemark.objects.value.DecodedCache;
 import dev.tidemark.objects.value.TypeFilter;
 import java.time.Instant;
@@ -177,16 +178,19 @@ public final class ObjectDatabase {
 
   /**
    * Like {@link #read(Body)}, with the commit {@code tid}, which another process may have made.
+   * Inside a {@code run} whose snapshot is older, that run starts again with the latest snapshot.
    *
-   * @throws IllegalStateException inside a {@code run} whose snapshot is older
+   * @throws IllegalStateException if that snapshot is older too, since {@code tid} was saved during
+   *     the {@code run}
    */
   public <R extends @Nullable Object> R readAtLeast(long tid, Body<ObjectSnapshot, R> body) {
     client.beginAtLeast(tid).close();
     return read(
         snapshot -> {
           if (snapshot instanceof ObjectTransaction && snapshot.getSnapshotTid() < tid) {
-            throw new IllegalStateException(
-                "readAtLeast was called with the TID %s inside a run whose snapshot is %s. Start that with runAtLeast"
+            client.beginLatest().close();
+            throw new LaggingSnapshotException(
+                "readAtLeast was called with the TID %s inside a transaction whose snapshot is %s. Save that commit before the transaction starts, or call readAtLeast or runAtLeast after it"
                     .formatted(tid, snapshot.getSnapshotTid()));
           }
           return body.apply(snapshot);

@@ -106,15 +106,35 @@ class OptimisticLockingTest {
   }
 
   @Test
+  void readAtLeastRepeatsARunWhoseSnapshotLags() {
+    List<Long> tids = new ArrayList<>();
+    List<Note> notes =
+        database.run(
+            _ -> {
+              while (tids.size() < 2) {
+                tids.add(other.run(tx -> tx.set(note, new Note("edit " + tids.size())).commit()));
+              }
+              return tids.stream()
+                  .map(tid -> database.<Note>readAtLeast(tid, tx -> tx.get(note)))
+                  .toList();
+            });
+    assertThat(notes).containsExactly(new Note("edit 1"), new Note("edit 1"));
+  }
+
+  @Test
   void readAtLeastRefusesAnOlderOuterSnapshot() {
+    AtomicInteger attemptCount = new AtomicInteger();
     assertThatThrownBy(
             () ->
                 database.run(
                     _ -> {
+                      attemptCount.incrementAndGet();
                       long tid = other.run(tx -> tx.set(note, new Note("second")).commit());
                       return database.readAtLeast(tid, tx -> tx.get(note));
                     }))
+        .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("runAtLeast");
+    assertThat(attemptCount).hasValue(2);
   }
 
   @Test

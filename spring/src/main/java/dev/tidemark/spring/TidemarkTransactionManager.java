@@ -5,6 +5,7 @@ import dev.tidemark.client.Isolation;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.client.internal.TransactionCaller;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
 import java.util.Objects;
@@ -12,12 +13,14 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionException;
 import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.TransactionSystemException;
+import org.springframework.transaction.interceptor.DefaultTransactionAttribute;
 import org.springframework.transaction.interceptor.TransactionAttribute;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.CallbackPreferringPlatformTransactionManager;
@@ -73,12 +76,12 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
                 callback);
     int propagation = definition.getPropagationBehavior();
     if (propagation == TransactionDefinition.PROPAGATION_REQUIRES_NEW) {
-      return database.getClient().runIndependently(body);
+      return callAsMethod(definition, () -> database.getClient().runIndependently(body));
     }
     if (outer == null
         && (propagation == TransactionDefinition.PROPAGATION_REQUIRED
             || propagation == TransactionDefinition.PROPAGATION_NESTED)) {
-      return database.getClient().run(body);
+      return callAsMethod(definition, () -> database.getClient().run(body));
     }
     if (outer != null) {
       if (propagation == TransactionDefinition.PROPAGATION_NOT_SUPPORTED) {
@@ -166,6 +169,16 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
   protected void doCleanupAfterCompletion(Object scope) {
     TransactionSynchronizationManager.unbindResourceIfPossible(database);
     ((Scope) scope).getHolder().transaction.close();
+  }
+
+  /** The stack shows only the proxy of a {@code @Transactional} method, not the method. */
+  private static <T extends @Nullable Object> T callAsMethod(
+      TransactionDefinition definition, Supplier<T> operation) {
+    String methodName =
+        definition instanceof DefaultTransactionAttribute attribute
+            ? attribute.getDescriptor()
+            : null;
+    return methodName == null ? operation.get() : TransactionCaller.callAs(methodName, operation);
   }
 
   private <T extends @Nullable Object> T completeScope(

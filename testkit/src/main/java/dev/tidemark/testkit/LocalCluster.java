@@ -18,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -117,10 +116,9 @@ public final class LocalCluster implements AutoCloseable {
     return getServer(index).findProcess();
   }
 
-  /** Starts the servers that are down, and returns when all serve. */
+  /** Starts the members that are down, and returns when all serve. Removed servers stay down. */
   public LocalCluster start() {
-    getServerIndexes().forEach(this::startServer);
-    awaitServing(getServerIndexes());
+    runStep(new ClusterStartup(this)::startMembers);
     return this;
   }
 
@@ -135,7 +133,16 @@ public final class LocalCluster implements AutoCloseable {
    * @throws CommandException with the server's output, if it exits or two minutes pass
    */
   public void awaitServing(int index) {
-    awaitServing(List.of(index));
+    long startNanos = System.nanoTime();
+    runStep(
+        () -> {
+          while (findStatus(index).filter(ServerStatus::serving).isEmpty()) {
+            if (getProcess(index).isEmpty()) {
+              throw getServer(index).createStartFailure("has exited");
+            }
+            awaitNextPoll(index, startNanos);
+          }
+        });
   }
 
   /** Stops a server with SIGTERM, or after 30 s with SIGKILL, and waits for its exit. */
@@ -214,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private ServerProcess getServer(int index) {
+  ServerProcess getServer(int index) {
     return servers.computeIfAbsent(
         index,
         _ -> {
@@ -226,29 +233,13 @@ public final class LocalCluster implements AutoCloseable {
         });
   }
 
-  private void awaitServing(List<Integer> indexes) {
-    long startNanos = System.nanoTime();
-    List<Integer> waiting = new ArrayList<>(indexes);
-    runStep(
-        () -> {
-          while (true) {
-            for (int index : indexes) {
-              if (getProcess(index).isEmpty()) {
-                throw getServer(index).createStartFailure("has exited");
-              }
-            }
-            waiting.removeIf(index -> findStatus(index).filter(ServerStatus::serving).isPresent());
-            if (waiting.isEmpty()) {
-              return;
-            }
-            if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
-              throw getServer(waiting.getFirst())
-                  .createStartFailure(
-                      "does not serve after " + Units.formatDuration(START_TIMEOUT));
-            }
-            Thread.sleep(POLL_INTERVAL);
-          }
-        });
+  /** Fails with the output of server {@code index} once a start has exceeded its timeout. */
+  void awaitNextPoll(int index, long startNanos) throws IOException, InterruptedException {
+    if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+      throw getServer(index)
+          .createStartFailure("does not serve after " + Units.formatDuration(START_TIMEOUT));
+    }
+    Thread.sleep(POLL_INTERVAL);
   }
 
   private void stopServers(List<Integer> indexes) {

@@ -395,7 +395,7 @@ public final class BlockingTransaction extends BlockingReadTransaction
    * Throws if the body that ended with {@code failure} must not run again, because it has committed
    * by itself. The type of {@code failure} would wrongly claim that nothing was saved.
    */
-  void checkRepeatable(TidemarkException failure) {
+  void checkRepeatable(RuntimeException failure) {
     if (saved) {
       throw new TidemarkException("The body failed after its commit was saved", failure);
     }

@@ -48,6 +48,7 @@ public final class StaticInitializers {
       client.core.RetryBudget
       client.internal.CallerProgress
       client.internal.ProtectedRestorer
+      client.internal.TransactionCaller
       client.read.ByteLimit
       client.session.ClusterBinding
       client.session.ErrorRecovery

@@ -3,6 +3,7 @@ package dev.tidemark.client.blocking;
 import dev.tidemark.base.Escapes;
 import dev.tidemark.client.WaitListener;
 import dev.tidemark.client.core.Snapshot;
+import dev.tidemark.client.internal.TransactionCaller;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +65,7 @@ final class TransactionMonitor {
             snapshot.getLabel().isEmpty()
                 ? ""
                 : " '" + Escapes.escapeText(snapshot.getLabel()) + "'",
-            findCaller(),
+            TransactionCaller.findCaller(),
             snapshot.getStatistics(),
             lastFailure == null
                 ? ""
@@ -93,20 +94,6 @@ final class TransactionMonitor {
     long count = omittedCount;
     omittedCount = 0;
     return count;
-  }
-
-  private static String findCaller() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.filter(frame -> !isLibraryClass(frame.getClassName())).findFirst())
-        .map(Object::toString)
-        .orElse("an unknown caller");
-  }
-
-  private static boolean isLibraryClass(String name) {
-    return name.startsWith("dev.tidemark.client.")
-        || name.startsWith("dev.tidemark.objects.")
-        || name.startsWith("java.")
-        || name.startsWith("jdk.");
   }
 
   private static void logFailure(Throwable failure) {

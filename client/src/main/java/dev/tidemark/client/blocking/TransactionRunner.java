@@ -14,6 +14,7 @@ import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.client.internal.CallerProgress;
+import dev.tidemark.client.internal.LaggingSnapshotException;
 import dev.tidemark.client.session.WaitQueue;
 import dev.tidemark.protocol.Limits;
 import java.time.Duration;
@@ -118,6 +119,7 @@ final class TransactionRunner {
       ScopedValue<BlockingTransaction> runningAttempt) {
     boolean reserve = false;
     boolean reservable = reservations;
+    boolean hasLagged = false;
     while (true) {
       BlockingTransaction transaction = null;
       ReservedAttempt reservation = null;
@@ -155,6 +157,14 @@ final class TransactionRunner {
         } else {
           reserve = false;
         }
+      } catch (LaggingSnapshotException e) {
+        Objects.requireNonNull(transaction).checkRepeatable(e);
+        if (hasLagged) {
+          throw e;
+        }
+        hasLagged = true;
+        lastFailureNanos = core.getNanos();
+        core.countRetry();
       } finally {
         if (transaction != null) {
           transaction.close();

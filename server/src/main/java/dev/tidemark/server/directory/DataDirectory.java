@@ -130,7 +130,7 @@ public final class DataDirectory implements AutoCloseable {
       throws IOException {
     Path path = config.getDataDirectory();
     try {
-      if (!Files.exists(path.resolve(DirectoryIdentity.FILE_NAME))) {
+      if (!DirectoryIdentity.existsIn(path)) {
         checkCanJoin(config);
         DirectoryIdentity.create(config, ClusterKind.REPLICATED).writeTo(path);
       }
@@ -239,7 +239,7 @@ public final class DataDirectory implements AutoCloseable {
   public void recordRemoval(Throwable failure) {
     if (failure instanceof MemberRemovedException) {
       try {
-        retire("its member was removed from the cluster");
+        retire(DirectoryIdentity.REMOVAL_REASON);
       } catch (IOException writeFailure) {
         failure.addSuppressed(writeFailure);
       }

@@ -11,6 +11,8 @@ import dev.tidemark.server.config.Settings;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.server.state.FormatLevels;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ public record DirectoryIdentity(
     @Nullable ClusterKind kind,
     @Nullable String retirementReason) {
   static final String FILE_NAME = "identity.toml";
+  static final String REMOVAL_REASON = "its member was removed from the cluster";
 
   private static final int LEVEL_WITHOUT_KIND = 1;
   private static final String FORMAT_KEY = "format_version";
@@ -49,6 +52,20 @@ public record DirectoryIdentity(
         config.get(Settings.MEMBER_ID),
         kind,
         null);
+  }
+
+  public static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
+  /** Returns whether the data directory of {@code config} says that its member was removed. */
+  public static boolean recordsRemoval(ServerConfig config) {
+    try {
+      return REMOVAL_REASON.equals(read(config, Integer.MAX_VALUE).retirementReason());
+    } catch (CommandException | UncheckedIOException _) {
+      // The server reports an unreadable file.
+      return false;
+    }
   }
 
   /** Reads the identity of the data directory of {@code config}, and checks that they agree. */
