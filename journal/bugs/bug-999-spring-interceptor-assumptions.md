@@ -11,8 +11,9 @@
   Attempts that all throw, or all return, are retried as before. The test calls Spring as the aspect does, without a weaver.
 - **Remains:** Proxies outside the context. The manual names the rollback rule
   that excludes the fault there. A returned failed `Future` rolls back without Spring's `MethodRollbackEvent`; the outcome is right.
+- **Later:** [Bugs 1210 and 1211](bug-1210-spring-retry-skipped-inner-advice.md) replace this for all proxies.
 - **Rejected, without a prototype:** The manager sees only that the callback returned null, as every `void` method does, so refusing such
   retries would end them for all those methods. Clearing Spring's variable needs reflection on a lambda's captured fields.
 - **Cost:** None for the default configuration.
 - **Test:** `TidemarkAutoConfigurationTest.anApplicationsOwnAdvisorThrowsNoExceptionOfAnEarlierAttempt` and
-  `anInterceptorThatCannotBeWrappedThrowsOnlyTheExceptionOfTheSavedAttempt`.
+  `aWovenAspectThrowsOnlyTheExceptionOfTheSavedAttempt`.

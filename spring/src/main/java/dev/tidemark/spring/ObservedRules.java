@@ -10,9 +10,9 @@ import org.springframework.transaction.interceptor.TransactionAttribute;
 import org.springframework.transaction.interceptor.TransactionAttributeSource;
 
 /**
- * The rollback rules of one call of a method whose interceptor cannot be wrapped. Spring keeps an
- * exception that allows a commit, and throws it after the last attempt, whichever attempt threw it.
- * The manager learns of that exception only here. One thread uses it.
+ * The rollback rules of one call of a method that AspectJ has woven. Spring keeps an exception that
+ * allows a commit, and throws it after the last attempt, whichever attempt threw it. The manager
+ * learns of that exception only here. One thread uses it.
  */
 final class ObservedRules extends DelegatingTransactionAttribute {
   private record Source(TransactionAttributeSource delegate) implements TransactionAttributeSource {

@@ -78,6 +78,11 @@ public final class TidemarkAutoConfiguration {
     return new RepeatableInvocations();
   }
 
+  @Bean
+  static RepeatableProxies tidemarkRepeatableProxies() {
+    return new RepeatableProxies();
+  }
+
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnMissingBean(AbstractTransactionManagementConfiguration.class)
   @EnableTransactionManagement

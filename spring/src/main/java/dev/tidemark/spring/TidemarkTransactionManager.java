@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -68,12 +69,17 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
     TransactionDefinition definition =
         Objects.requireNonNullElse(givenDefinition, TransactionDefinition.withDefaults());
     TransactionHolder outer = TransactionHolder.findHolder(database);
+    AtomicBoolean hasAttempted = new AtomicBoolean();
     TransactionFunction<Transaction, T> body =
-        transaction ->
-            completeScope(
-                ScopedValue.where(attempt, transaction).call(() -> getTransaction(definition)),
-                definition,
-                callback);
+        transaction -> {
+          if (hasAttempted.getAndSet(true) && definition instanceof TransactionAttribute) {
+            RepeatableInvocations.checkRepeatable();
+          }
+          return completeScope(
+              ScopedValue.where(attempt, transaction).call(() -> getTransaction(definition)),
+              definition,
+              callback);
+        };
     int propagation = definition.getPropagationBehavior();
     if (propagation == TransactionDefinition.PROPAGATION_REQUIRES_NEW) {
       return callAsMethod(definition, () -> database.getClient().runIndependently(body));

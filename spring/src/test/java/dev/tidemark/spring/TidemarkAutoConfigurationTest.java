@@ -26,8 +26,6 @@ import org.aopalliance.intercept.MethodInvocation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
@@ -53,7 +51,6 @@ import org.springframework.transaction.annotation.Propagation;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.interceptor.MatchAlwaysTransactionAttributeSource;
 import org.springframework.transaction.interceptor.TransactionAspectSupport;
-import org.springframework.transaction.interceptor.TransactionAttributeSourceAdvisor;
 import org.springframework.transaction.interceptor.TransactionInterceptor;
 import org.springframework.transaction.support.SimpleTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -236,11 +233,9 @@ class TidemarkAutoConfigurationTest {
     assertThat(readCount()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anInterceptorThatCannotBeWrappedThrowsOnlyTheExceptionOfTheSavedAttempt(boolean isAspect)
-      throws Exception {
-    Scopes proxy = createProxyWithFixedInterceptor(isAspect);
+  @Test
+  void aWovenAspectThrowsOnlyTheExceptionOfTheSavedAttempt() throws Exception {
+    Scopes proxy = createProxyWithWovenAspect();
     server.injectConflict();
     assertThatThrownBy(
             () ->
@@ -272,20 +267,13 @@ class TidemarkAutoConfigurationTest {
     }
   }
 
-  private Scopes createProxyWithFixedInterceptor(boolean isAspect) {
-    TransactionAspectSupport support = isAspect ? new WovenAspect() : new TransactionInterceptor();
-    support.setTransactionManager(context.getBean(TidemarkTransactionManager.class));
-    support.setTransactionAttributeSource(new MatchAlwaysTransactionAttributeSource());
+  private Scopes createProxyWithWovenAspect() {
+    WovenAspect aspect = new WovenAspect();
+    aspect.setTransactionManager(context.getBean(TidemarkTransactionManager.class));
+    aspect.setTransactionAttributeSource(new MatchAlwaysTransactionAttributeSource());
     ProxyFactory factory = new ProxyFactory(new Scopes());
-    Object bean = support;
-    if (support instanceof WovenAspect aspect) {
-      factory.addAdvice((MethodInterceptor) aspect::invoke);
-    } else {
-      Advisor advisor = new TransactionAttributeSourceAdvisor((TransactionInterceptor) support);
-      factory.addAdvisor(advisor);
-      bean = advisor;
-    }
-    context.getAutowireCapableBeanFactory().initializeBean(bean, "transactions");
+    factory.addAdvice((MethodInterceptor) aspect::invoke);
+    context.getAutowireCapableBeanFactory().initializeBean(aspect, "transactions");
     return (Scopes) factory.getProxy();
   }
 
