@@ -38,6 +38,7 @@ import dev.tidemark.server.state.MapEvaluator;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.server.state.ServerCounters;
 import dev.tidemark.server.state.StateMachine;
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.run.EnvelopeBuffer;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.ConnectionHandler;
@@ -325,6 +326,11 @@ public final class ServerCore {
 
   public AccessPolicyCache getAccessPolicies() {
     return accessPolicies;
+  }
+
+  /** Returns the store as clients read it: a load gets a damaged or missing version from a peer. */
+  public StoreReader getStore() {
+    return environment.store();
   }
 
   public ServerCounters getCounters() {

@@ -132,7 +132,7 @@ public final class CommitPages {
               : ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");
     }
-    PageBuilder page = new PageBuilder(replica.getMirroredStore(), request);
+    PageBuilder page = new PageBuilder(replica.getCore().getStore(), request);
     commits.forEach(page::addCommit);
     // The horizon is checked after the reads, which reclamation may have raced with.
     Refused tooOld = replica.getCore().getState().findSnapshotError(page.oldestSnapshotTid);
@@ -204,7 +204,8 @@ public final class CommitPages {
         return;
       }
       Version version = store.load(oid, snapshotTid);
-      if (version.startTid() == tid) {
+      // A large version that the load has repaired is sent in parts too.
+      if (version.startTid() == tid && !tryAddLargeItem(tid, oid, snapshotTid)) {
         addItem(new Item(tid, oid, version.envelope()));
       }
     }

@@ -50,6 +50,11 @@ final class PeerRetries {
     }
   }
 
+  /** Returns whether one of {@code peers} did not answer its last request. */
+  boolean hasSilentPeer(List<Member> peers) {
+    return peers.stream().anyMatch(peer -> outages.hasOutage(peer.id()));
+  }
+
   private boolean shouldRetry(Member peer, ControlException failure, long startNanos) {
     if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.OVERLOADED) {
       outages.recordAnswer(peer.id());

@@ -48,7 +48,7 @@ public final class RepairingStore extends ForwardingObjectStore {
         retries.askPeers(
             peers.get(), peer -> repairFromPeer(peer, oid, snapshotTid, damage), message);
     if (version == null) {
-      throw new DamagedRecordException(message.toString());
+      throw new DamagedRecordException(message.toString(), retries.hasSilentPeer(peers.get()));
     }
     return version;
   }

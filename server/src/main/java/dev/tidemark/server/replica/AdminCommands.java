@@ -89,7 +89,7 @@ public final class AdminCommands implements AdminHandler {
     } catch (Exception failure) {
       LOGGER.warn("The command '{}' failed", request.command(), failure);
       return createRefusal(
-          failure instanceof DamagedRecordException
+          failure instanceof DamagedRecordException damage && !damage.hasUnreachableCopy()
               ? ErrorCode.DAMAGED_RECORD
               : ErrorCode.UNAVAILABLE,
           failure.toString());
