@@ -40,6 +40,8 @@ public final class Agent implements AutoCloseable {
   private final SharedRecords sharedRecords;
   private final RecentChanges recentChanges;
   private final IssuedOids issuedOids;
+  private final VoteMemory voteMemory =
+      new VoteMemory(Runtime.getRuntime().maxMemory(), VoteMemory.WAIT_TIMEOUT);
   private final Map<WorkerSession, Worker> workers = new ConcurrentHashMap<>();
   private volatile AgentSocket listener;
   private volatile boolean isClosed;
@@ -123,7 +125,8 @@ public final class Agent implements AutoCloseable {
             issuedOids,
             blobCache,
             packRuns,
-            sharedRecords);
+            sharedRecords,
+            voteMemory.createCharge());
     Thread thread =
         Thread.ofPlatform()
             .daemon()

@@ -10,9 +10,9 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 record VoteRequest(
     String label,
     byte[] metadata,
-    List<ObjectWrite> writes,
+    Queue<ObjectWrite> writes,
     long[] checks,
     @Nullable SnapshotToken snapshot,
     boolean allowsDanglingReferences,
@@ -62,14 +62,38 @@ record VoteRequest(
       int uploadIndex,
       boolean isDetails) {}
 
-  static VoteRequest read(WorkerChannel channel) throws IOException {
+  /** Reads the whole request, even if {@code charge} refuses its heap. */
+  static VoteRequest read(WorkerChannel channel, VoteMemory.Charge charge)
+      throws IOException, InterruptedException {
     String label =
         new String(channel.readBytes(4 * Limits.MAX_LABEL_CHARS), StandardCharsets.UTF_8);
     byte[] metadata = channel.readBytes(Limits.MAX_METADATA_BYTES);
-    List<ObjectWrite> writes = new ArrayList<>();
+    ChargedReader reader = new ChargedReader(channel, charge);
+    Queue<ObjectWrite> writes = readWrites(channel, reader);
+    int checkCount = channel.readCount(Limits.MAX_COMMIT_OBJECTS);
+    VoteRequest request =
+        new VoteRequest(
+            label,
+            metadata,
+            writes,
+            reader.readLongs(2 * checkCount),
+            SnapshotToken.read(channel.in),
+            channel.in.readBoolean(),
+            channel.in.readBoolean(),
+            reader.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
+    reader.complete();
+    return request;
+  }
+
+  private static Queue<ObjectWrite> readWrites(WorkerChannel channel, ChargedReader reader)
+      throws IOException, InterruptedException {
+    Queue<ObjectWrite> writes = new ArrayDeque<>();
     int remainingBytes = Limits.MAX_COMMIT_BYTES;
     int remainingReferences = Limits.MAX_COMMIT_BYTES / Long.BYTES;
     for (int count = channel.readCount(Limits.MAX_COMMIT_OBJECTS); count > 0; count--) {
+      if (!reader.tryCharge(1, 0)) {
+        writes.clear();
+      }
       long oid = channel.in.readLong();
       long readTid = channel.in.readLong();
       int kind = channel.in.readUnsignedByte();
@@ -78,15 +102,16 @@ record VoteRequest(
         continue;
       }
       int uploadIndex = kind == BLOB_RECORD ? channel.readCount(Integer.MAX_VALUE) : NO_UPLOAD;
-      byte[] data = channel.readBytes(Math.min(Limits.MAX_OBJECT_BYTES, remainingBytes));
-      if (uploadIndex != NO_UPLOAD && data.length < Long.BYTES) {
-        throw new ProtocolException("The record of a blob has only " + data.length + " bytes");
+      int dataBytes = channel.readCount(Math.min(Limits.MAX_OBJECT_BYTES, remainingBytes));
+      if (uploadIndex != NO_UPLOAD && dataBytes < Long.BYTES) {
+        throw new ProtocolException("The record of a blob has only " + dataBytes + " bytes");
       }
-      remainingBytes -= data.length;
+      byte[] data = reader.readBytes(dataBytes);
+      remainingBytes -= dataBytes;
       boolean isComplete = channel.in.readBoolean();
-      long[] referencedOids =
-          channel.readLongs(channel.readCount(Math.min(MAX_REFERENCES, remainingReferences)));
-      remainingReferences -= referencedOids.length;
+      int referenceCount = channel.readCount(Math.min(MAX_REFERENCES, remainingReferences));
+      long[] referencedOids = reader.readLongs(referenceCount);
+      remainingReferences -= referenceCount;
       writes.add(
           new ObjectWrite(
               oid,
@@ -96,16 +121,7 @@ record VoteRequest(
               uploadIndex,
               kind == DETAILS));
     }
-    long[] checks = channel.readLongs(2 * channel.readCount(Limits.MAX_COMMIT_OBJECTS));
-    return new VoteRequest(
-        label,
-        metadata,
-        writes,
-        checks,
-        SnapshotToken.read(channel.in),
-        channel.in.readBoolean(),
-        channel.in.readBoolean(),
-        channel.readLongs(channel.readCount(Limits.MAX_COMMIT_OBJECTS)));
+    return writes;
   }
 
   LongStream streamCreatedOids() {
@@ -125,6 +141,9 @@ record VoteRequest(
             .filter(write -> write.readTid() == 0 && write.data() == null)
             .map(ObjectWrite::oid)
             .collect(Collectors.toCollection(TreeSet::new));
+    if (oids.isEmpty()) {
+      return Set.of();
+    }
     return client
         .listOids(0, oids.first(), oids.last() + 1)
         .boxed()
@@ -132,8 +151,9 @@ record VoteRequest(
         .collect(Collectors.toSet());
   }
 
-  void addTo(Transaction transaction, TidemarkClient client, WorkerBlobs blobs) {
-    Set<Long> usedOids = null;
+  /** Empties {@link #writes}, so that the heap never has two copies of all of them. */
+  void moveTo(Transaction transaction, TidemarkClient client, WorkerBlobs blobs) {
+    Set<Long> usedOids = findUsedOids(client);
     transaction.setLabel(label).setMetadata(metadata);
     if (allowsDanglingReferences) {
       transaction.allowDanglingReferences();
@@ -146,13 +166,12 @@ record VoteRequest(
     // Only the commits that correct reference lists have this label without metadata.
     boolean replacesReferences =
         label.equals(GarbageOptions.REFERENCES_LABEL) && metadata.length == 0;
-    for (ObjectWrite write : writes) {
+    for (ObjectWrite write; (write = writes.poll()) != null; ) {
       byte[] data = write.data();
       long[] referencedOids = write.referencedOids();
       References references =
           referencedOids == null ? References.UNKNOWN : References.of(referencedOids);
       if (data == null && write.readTid() == 0) {
-        usedOids = usedOids == null ? findUsedOids(client) : usedOids;
         if (usedOids.contains(write.oid())) {
           transaction.deleteIfCurrent(write.oid(), IMPOSSIBLE_TID);
         } else {

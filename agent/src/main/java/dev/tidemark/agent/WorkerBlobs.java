@@ -24,13 +24,19 @@ final class WorkerBlobs {
    */
   private static final long MAX_INLINE_BYTES = 32 << 20;
 
+  /** A larger blob is uploaded in chunks, which leave the heap before the vote. */
+  private static final long MAX_SMALL_BLOB_BYTES = 16 << 10;
+
   private final TidemarkClient client;
+  private final VoteMemory.Charge charge;
   private final BlobCache cache;
   private final List<BlobUpload> uploads = new ArrayList<>();
   private long uploadedBytes;
+  private long heapBytes;
 
-  WorkerBlobs(TidemarkClient client, BlobCache cache) {
+  WorkerBlobs(TidemarkClient client, BlobCache cache, VoteMemory.Charge charge) {
     this.client = client;
+    this.charge = charge;
     this.cache = cache;
   }
 
@@ -38,13 +44,17 @@ final class WorkerBlobs {
    * Uploads the next {@code sizeBytes} of {@code channel}, and returns the upload's index. It reads
    * all of them even if the upload fails.
    */
-  int receiveUpload(WorkerChannel channel, long sizeBytes) throws IOException {
+  int receiveUpload(WorkerChannel channel, long sizeBytes)
+      throws IOException, InterruptedException {
     if (sizeBytes < 0) {
       throw new ProtocolException("The length of a blob is " + sizeBytes);
     }
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, sizeBytes)];
     long remainingBytes = sizeBytes;
     try {
+      boolean isInline =
+          sizeBytes <= Math.min(MAX_SMALL_BLOB_BYTES, MAX_INLINE_BYTES - uploadedBytes);
+      chargeUpload(VoteMemory.estimateHeapBytes(1, isInline ? sizeBytes : 0));
       BlobUpload upload =
           ((BlockingClient) client).startBlobUpload(MAX_INLINE_BYTES - uploadedBytes);
       uploadedBytes += sizeBytes;
@@ -63,6 +73,21 @@ final class WorkerBlobs {
     return uploads.size() - 1;
   }
 
+  /** The next upload may take minutes, during which other commits must be able to grow. */
+  private void chargeUpload(long byteCount) throws InterruptedException {
+    try {
+      charge.addBytes(byteCount);
+      heapBytes += byteCount;
+    } finally {
+      charge.markComplete();
+    }
+  }
+
+  /** Returns the heap that the uploads keep between two votes. */
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
   BlobUpload getUpload(int index) {
     if (index >= uploads.size()) {
       throw new IllegalArgumentException(
@@ -76,6 +101,7 @@ final class WorkerBlobs {
     uploads.forEach(BlobUpload::close);
     uploads.clear();
     uploadedBytes = 0;
+    heapBytes = 0;
   }
 
   /** Returns the file of an existing blob, or empty if it is not complete after {@code timeout}. */

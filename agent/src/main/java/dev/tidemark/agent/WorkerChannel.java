@@ -76,7 +76,11 @@ final class WorkerChannel {
   }
 
   byte[] readBytes(int limit) throws IOException {
-    byte[] bytes = new byte[readCount(limit)];
+    return readExactBytes(readCount(limit));
+  }
+
+  byte[] readExactBytes(int length) throws IOException {
+    byte[] bytes = new byte[length];
     for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
       in.readFully(bytes, offset, Math.min(MAX_TRANSFER_BYTES, bytes.length - offset));
     }

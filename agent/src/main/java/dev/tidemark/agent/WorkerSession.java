@@ -113,15 +113,16 @@ final class WorkerSession implements AutoCloseable {
       IssuedOids issuedOids,
       BlobCache blobCache,
       PackRuns packRuns,
-      SharedRecords sharedRecords) {
+      SharedRecords sharedRecords,
+      VoteMemory.Charge charge) {
     this.client = client;
     this.channel = channel;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
     this.packRuns = packRuns;
     this.sharedRecords = sharedRecords;
-    this.blobs = new WorkerBlobs(client, blobCache);
-    this.vote = new WorkerVote(client, snapshot, issuedOids, blobs);
+    this.blobs = new WorkerBlobs(client, blobCache, charge);
+    this.vote = new WorkerVote(client, snapshot, issuedOids, blobs, charge);
   }
 
   /** Serves requests until the worker disconnects or breaks the protocol, or the agent stops. */
@@ -229,7 +230,7 @@ final class WorkerSession implements AutoCloseable {
       case ALLOCATE -> createReply(issuedOids.allocateOids(channel.in.readInt()));
       case OID_LIMIT -> createReply(client.claimOids(0));
       case LIST_OIDS -> listOids(channel.in.readLong(), SnapshotToken.read(channel.in));
-      case VOTE -> createReply(Status.OK, vote.vote(VoteRequest.read(channel)));
+      case VOTE -> createReply(Status.OK, vote.receiveVote(channel));
       case FINISH -> createReply(vote.finish(Transaction::finish));
       case FINISH_IF_HELD -> createReply(vote.finish(Transaction::finishIfHeld));
       case ABORT -> {

@@ -7,6 +7,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.CommitId;
+import java.io.IOException;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,21 +21,37 @@ final class WorkerVote implements AutoCloseable {
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
   private final WorkerBlobs blobs;
+  private final VoteMemory.Charge charge;
   private @Nullable Transaction voted;
   private @Nullable Reservation reservation;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
   WorkerVote(
-      TidemarkClient client, WorkerSnapshot snapshot, IssuedOids issuedOids, WorkerBlobs blobs) {
+      TidemarkClient client,
+      WorkerSnapshot snapshot,
+      IssuedOids issuedOids,
+      WorkerBlobs blobs,
+      VoteMemory.Charge charge) {
+    this.charge = charge;
     this.blobs = blobs;
     this.client = client;
     this.snapshot = snapshot;
     this.issuedOids = issuedOids;
   }
 
-  /** Votes, and returns the ID under which {@link #finish} commits. */
-  CommitId vote(VoteRequest request) {
+  /** Votes on the request in {@code channel}, and returns the ID that {@link #finish} commits. */
+  CommitId receiveVote(WorkerChannel channel) throws IOException, InterruptedException {
     abortVote();
+    try {
+      return vote(VoteRequest.read(channel, charge));
+    } finally {
+      if (voted == null) {
+        charge.releaseAbove(blobs.getHeapBytes());
+      }
+    }
+  }
+
+  private CommitId vote(VoteRequest request) {
     SnapshotToken token = request.snapshot();
     Transaction transaction = null;
     try (Reservation consumed = reservation) {
@@ -47,7 +64,7 @@ final class WorkerVote implements AutoCloseable {
       }
       // A new blob must not get an OID that the worker has chosen.
       issuedOids.claimOids(request.streamCreatedOids());
-      request.addTo(transaction, client, blobs);
+      request.moveTo(transaction, client, blobs);
       transaction.observeCommitIds(id -> commitId = id).vote();
       voted = transaction;
       return commitId;
@@ -109,12 +126,14 @@ final class WorkerVote implements AutoCloseable {
       reservation = null;
     }
     blobs.closeUploads();
+    charge.releaseAbove(0);
   }
 
   private void abortVote() {
     if (voted != null) {
       voted.close();
       voted = null;
+      charge.releaseAbove(blobs.getHeapBytes());
     }
   }
 }

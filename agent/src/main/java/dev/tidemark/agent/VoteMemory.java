@@ -1,0 +1,150 @@
+package dev.tidemark.agent;
+
+import dev.tidemark.client.UnavailableException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the heap of all workers' commits, from their first byte to their end. Thread-safe.
+ *
+ * <p>A commit's size is known only once it is read, so commits wait while they hold heap. To avoid
+ * a deadlock, the incomplete ones share a small part of the limit, and only one at a time grows
+ * beyond it. That one waits only for complete commits, which need no more heap.
+ */
+final class VoteMemory {
+  /** With the 10 s for the vote's locks, the reply stays within the worker's timeout. */
+  static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
+
+  /** A commit of up to this size never waits. */
+  private static final long UNLIMITED_BYTES = 1 << 20;
+
+  /** The envelope, its compressed copy, and the unused rest of the heap regions of large arrays. */
+  private static final int HEAP_BYTES_PER_BYTE = 3;
+
+  private static final int HEAP_BYTES_PER_OBJECT = 400;
+
+  private final long heapBytes;
+  private final Duration waitTimeout;
+
+  // Guarded by this object's monitor.
+  private long incompleteBytes;
+  private long completeBytes;
+  private @Nullable Charge priorityCharge;
+  private boolean isPriorityWaiting;
+
+  VoteMemory(long heapBytes, Duration waitTimeout) {
+    this.heapBytes = heapBytes;
+    this.waitTimeout = waitTimeout;
+  }
+
+  /** Returns the heap of {@code objectCount} writes or checks with {@code dataBytes} in all. */
+  static long estimateHeapBytes(long objectCount, long dataBytes) {
+    return HEAP_BYTES_PER_OBJECT * objectCount + HEAP_BYTES_PER_BYTE * dataBytes;
+  }
+
+  Charge createCharge() {
+    return new Charge();
+  }
+
+  /** The heap of one connection's commit. That connection's thread calls it. */
+  final class Charge {
+    private long sizeBytes;
+
+    /**
+     * The part of {@link #sizeBytes} that is in the totals: all of it, or none while it is small.
+     */
+    private long countedBytes;
+
+    private boolean isComplete;
+    private long waitedNanos;
+
+    /**
+     * Waits until {@code byteCount} more bytes fit.
+     *
+     * @throws IllegalArgumentException if the commit cannot fit the heap
+     * @throws UnavailableException if the commit has waited for {@code waitTimeout} in all
+     */
+    void addBytes(long byteCount) throws InterruptedException {
+      long newBytes = sizeBytes + byteCount;
+      if (newBytes > heapBytes / 5 * 4) {
+        throw new IllegalArgumentException(
+            "The commit needs over 80%% of the agent's heap of %s MiB; split it, or raise -Xmx in TIDEMARK_JAVA_OPTIONS"
+                .formatted(heapBytes >> 20));
+      }
+      if (newBytes > UNLIMITED_BYTES) {
+        synchronized (VoteMemory.this) {
+          if (isComplete) {
+            setCountedBytes(countedBytes, false);
+            VoteMemory.this.notifyAll();
+          }
+          awaitRoom(newBytes - countedBytes);
+          setCountedBytes(newBytes, false);
+        }
+      }
+      sizeBytes = newBytes;
+    }
+
+    /** States that the commit is read, and will end without more heap. */
+    void markComplete() {
+      resize(sizeBytes, true);
+    }
+
+    /** Frees all but {@code keptBytes}, with which the next request starts. */
+    void releaseAbove(long keptBytes) {
+      resize(Math.min(sizeBytes, keptBytes), false);
+    }
+
+    private void resize(long newBytes, boolean completes) {
+      boolean isCounted = countedBytes > 0 || waitedNanos > 0;
+      sizeBytes = newBytes;
+      waitedNanos = 0;
+      if (isCounted) {
+        synchronized (VoteMemory.this) {
+          setCountedBytes(Math.min(countedBytes, newBytes), completes);
+          priorityCharge = equals(priorityCharge) ? null : priorityCharge;
+          VoteMemory.this.notifyAll();
+        }
+      }
+    }
+
+    private void setCountedBytes(long newBytes, boolean completes) {
+      completeBytes += (completes ? newBytes : 0) - (isComplete ? countedBytes : 0);
+      incompleteBytes += (completes ? 0 : newBytes) - (isComplete ? 0 : countedBytes);
+      countedBytes = newBytes;
+      isComplete = completes;
+    }
+
+    private void awaitRoom(long byteCount) throws InterruptedException {
+      while (!hasRoom(byteCount)) {
+        long remainingNanos = waitTimeout.toNanos() - waitedNanos;
+        long startNanos = System.nanoTime();
+        isPriorityWaiting |= equals(priorityCharge);
+        try {
+          TimeUnit.NANOSECONDS.timedWait(VoteMemory.this, remainingNanos);
+        } finally {
+          isPriorityWaiting &= !equals(priorityCharge);
+          waitedNanos += Math.max(1, System.nanoTime() - startNanos);
+        }
+        if (remainingNanos <= 0) {
+          throw new UnavailableException(
+              "The commit waited for %s s while other large commits filled the agent's heap of %s MiB; nothing was saved"
+                  .formatted(waitTimeout.toSeconds(), heapBytes >> 20));
+        }
+      }
+    }
+
+    private boolean hasRoom(long byteCount) {
+      boolean isWithinLimit = completeBytes + incompleteBytes + byteCount <= heapBytes / 2;
+      long sharedBytes =
+          incompleteBytes - (priorityCharge == null ? 0 : priorityCharge.countedBytes);
+      if (isWithinLimit && !isPriorityWaiting && sharedBytes + byteCount <= heapBytes / 16) {
+        return true;
+      }
+      if (priorityCharge == null) {
+        priorityCharge = this;
+      }
+      return equals(priorityCharge) && (isWithinLimit || completeBytes == 0);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.UnavailableException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class VoteMemoryTest {
+  private static final long MIB = 1 << 20;
+  private static final long HEAP_BYTES = 160 * MIB;
+
+  private final VoteMemory memory = new VoteMemory(HEAP_BYTES, Duration.ZERO);
+
+  @Test
+  void commitAboveTheLimitRunsAloneBesideSmallOnes() throws InterruptedException {
+    VoteMemory.Charge earlier = addCharge(2 * MIB);
+    earlier.markComplete();
+    assertMustWait(120 * MIB);
+
+    earlier.releaseAbove(0);
+    VoteMemory.Charge large = addCharge(120 * MIB);
+    large.markComplete();
+    assertMustWait(2 * MIB);
+    addCharge(MIB);
+
+    large.releaseAbove(0);
+    addCharge(2 * MIB);
+  }
+
+  @Test
+  void onlyOneIncompleteCommitExceedsTheSharedPart() throws InterruptedException {
+    VoteMemory.Charge first = addCharge(20 * MIB);
+    addCharge(10 * MIB);
+    assertMustWait(2 * MIB);
+
+    first.markComplete();
+    addCharge(20 * MIB);
+  }
+
+  @Test
+  void commitThatCannotFitIsRefused() {
+    assertThatThrownBy(() -> addCharge(129 * MIB))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("heap of 160 MiB");
+  }
+
+  @Test
+  void concurrentCommitsAllEndWithinTheHeap() throws Exception {
+    VoteMemory waitingMemory = new VoteMemory(HEAP_BYTES, Duration.ofMinutes(2));
+    AtomicLong usedBytes = new AtomicLong();
+    Callable<Void> worker =
+        () -> {
+          VoteMemory.Charge charge = waitingMemory.createCharge();
+          for (int commitMebibytes = 1; commitMebibytes < 128; commitMebibytes += 7) {
+            for (int count = 0; count < commitMebibytes; count++) {
+              charge.addBytes(MIB);
+              assertThat(usedBytes.addAndGet(MIB)).isLessThan(HEAP_BYTES);
+            }
+            charge.markComplete();
+            usedBytes.addAndGet(-commitMebibytes * MIB);
+            charge.releaseAbove(0);
+          }
+          return null;
+        };
+    try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
+      for (Future<Void> result : executor.invokeAll(Collections.nCopies(8, worker))) {
+        result.get();
+      }
+    }
+  }
+
+  private VoteMemory.Charge addCharge(long sizeBytes) throws InterruptedException {
+    VoteMemory.Charge charge = memory.createCharge();
+    charge.addBytes(sizeBytes);
+    return charge;
+  }
+
+  private void assertMustWait(long sizeBytes) {
+    VoteMemory.Charge charge = memory.createCharge();
+    assertThatThrownBy(() -> charge.addBytes(sizeBytes)).isInstanceOf(UnavailableException.class);
+    charge.releaseAbove(0);
+  }
+}
