@@ -10,4 +10,4 @@
   | 2,000 | 16 | 216 |
   | 4,000 | 64 (0.4 s) | 1,728 (19 s) |
 
-- **Fix.** The manual states the product. The plan is unchanged. Reading each range as a stream of its own, and intersecting those on the client, would make it a sum; that was not tried.
+- **Fix.** Release 0.4 only stated the product in the manual. The fix of [bug 910](bug-910-intersected-unions-never-end.md) makes it a sum, and has the tests.

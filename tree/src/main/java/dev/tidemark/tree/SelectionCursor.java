@@ -1,33 +1,37 @@
 package dev.tidemark.tree;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.tree.KeyOperations.Operation;
-import dev.tidemark.tree.MapQuery.Range;
 import dev.tidemark.tree.MapQuery.Selection;
+import dev.tidemark.tree.PartUnion.Write;
 import dev.tidemark.tree.PrefixSet.Listed;
-import dev.tidemark.tree.SelectionPage.Split;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a {@link Selection} page by page, with the operations that its transaction had when the
- * cursor was opened (M12). It has no I/O.
+ * Reads a {@link Selection} with the operations that its transaction had when the cursor was opened
+ * (M12). It has no I/O.
  *
- * <p>A term with too many prefixes or operations for one query is split in two. The selection is
- * then the union of its <i>parts</i>, which this cursor merges.
+ * <p>A server intersects all terms, as long as that takes few {@linkplain PartUnion parts}.
+ * Otherwise each term with several prefixes gets a cursor of its own, and this one intersects them.
+ * The requests then grow with the sum of the terms' prefixes, and not with their product.
  */
 public final class SelectionCursor implements EntryCursor {
-  /** One operation of the transaction on a key of a term. */
-  private record Write(int termIndex, byte[] prefix, byte[] suffix, Operation operation) {}
+  /** The first page of a term's own cursor. Most of its entries may be no matches. */
+  private static final int FIRST_CANDIDATE_COUNT = 256;
 
+  private final List<QueryTerm> terms;
+  private final List<Write> writes = new ArrayList<>(0);
+  private final KeyInterval suffixes;
   private final boolean descending;
   private final PageSource pages;
-  private final List<Part> parts = new ArrayList<>(1);
+
+  /** The entries are those of the first, whose suffixes all others have. */
+  private List<PartUnion> unions;
+
   private byte @Nullable [] lastSuffix;
   private boolean finished;
 
@@ -40,7 +44,7 @@ public final class SelectionCursor implements EntryCursor {
     }
     this.descending = descending;
     this.pages = pages;
-    List<Write> writes = new ArrayList<>(0);
+    this.suffixes = suffixes;
     for (int termIndex = 0; termIndex < sources.size(); termIndex++) {
       TermSource source = sources.get(termIndex);
       PrefixSet prefixes = source.prefixes();
@@ -52,82 +56,85 @@ public final class SelectionCursor implements EntryCursor {
           writes.add(new Write(termIndex, prefix, suffix, operation));
         }
       }
-      source.trackReads(() -> listReadIntervals(prefixes, suffixes));
+      source.trackReads(() -> listReadIntervals(prefixes));
     }
     writes.sort(
-        (first, second) -> KeyInterval.compareKeys(first.suffix, second.suffix, descending));
-    parts.add(new Part(sources.stream().map(TermSource::createTerm).toList(), writes, suffixes));
+        (first, second) -> KeyInterval.compareKeys(first.suffix(), second.suffix(), descending));
+    terms = sources.stream().map(TermSource::createTerm).toList();
+    unions = List.of(new PartUnion(terms, writes, suffixes, descending, pages));
   }
 
   @Override
   public @Nullable TreeEntry readNext() {
-    fillParts();
-    if (parts.isEmpty()) {
+    if (!finished && !unions.getFirst().tryFillParts()) {
+      unions = openSeparateUnions();
+    }
+    byte[] suffix = finished ? null : findCommonSuffix();
+    if (suffix == null) {
       finished = true;
       return null;
     }
-    byte[] suffix = parts.getFirst().matches.element().key();
-    for (Part part : parts) {
-      byte[] other = part.matches.element().key();
-      suffix = KeyInterval.compareKeys(other, suffix, descending) < 0 ? other : suffix;
-    }
-    TreeEntry lowest = null;
-    for (Part part : parts) {
-      if (Arrays.equals(part.matches.element().key(), suffix)) {
-        TreeEntry entry = SelectionPage.decodeMatch(part.matches.remove());
-        lowest = lowest == null || KeyInterval.isBelow(entry.key(), lowest.key()) ? entry : lowest;
-      }
-    }
     lastSuffix = suffix;
-    return lowest;
+    return unions.getFirst().takeEntry(suffix);
   }
 
-  /** Leaves only parts with a match. */
-  private void fillParts() {
-    for (int index = 0; index < parts.size(); ) {
-      Part part = parts.get(index);
-      if (!part.matches.isEmpty()) {
-        index++;
-      } else if (part.unread.isEmpty()) {
-        parts.remove(index);
-      } else {
-        advancePart(index);
+  /** Skips each union to the next suffix of the others, until all have the same. */
+  private byte @Nullable [] findCommonSuffix() {
+    byte[] candidate = null;
+    for (int index = 0, agreedCount = 0; agreedCount < unions.size(); ) {
+      PartUnion union = unions.get(index);
+      if (candidate != null) {
+        union.skipTo(candidate);
+      }
+      Invariant.check(union.tryFillParts(), "A separate union has split several terms");
+      byte[] suffix = union.peekSuffix();
+      if (suffix == null) {
+        return null;
+      }
+      agreedCount = Arrays.equals(suffix, candidate) ? agreedCount + 1 : 1;
+      candidate = suffix;
+      index = (index + 1) % unions.size();
+    }
+    return candidate;
+  }
+
+  private List<PartUnion> openSeparateUnions() {
+    return IntStream.range(0, terms.size())
+        .filter(this::isSplittable)
+        .mapToObj(this::openUnion)
+        .toList();
+  }
+
+  private boolean isSplittable(int termIndex) {
+    return !(terms.get(termIndex).prefixes() instanceof Listed(List<byte[]> prefixes))
+        || prefixes.size() > 1;
+  }
+
+  /** Returns the unread matches of one term and of all those that cannot be split. */
+  private PartUnion openUnion(int splittableIndex) {
+    List<Integer> termIndexes =
+        IntStream.range(0, terms.size())
+            .filter(index -> index == splittableIndex || !isSplittable(index))
+            .boxed()
+            .toList();
+    KeyInterval unread =
+        lastSuffix == null ? suffixes : suffixes.getRemainder(lastSuffix, descending);
+    List<Write> unionWrites = new ArrayList<>();
+    for (Write write : writes) {
+      int index = termIndexes.indexOf(write.termIndex());
+      if (index >= 0 && unread.contains(write.suffix())) {
+        unionWrites.add(new Write(index, write.prefix(), write.suffix(), write.operation()));
       }
     }
+    return new PartUnion(
+        termIndexes.stream().map(terms::get).toList(),
+        unionWrites,
+        unread,
+        descending,
+        new CandidatePages());
   }
 
-  /** Splits the part, or reads its next page. */
-  private void advancePart(int index) {
-    Part part = parts.get(index);
-    List<Write> sentWrites = part.listNextWrites();
-    Split split = part.findSplitOfPrefixes();
-    split = split != null ? split : part.findSplitOfWrites(sentWrites);
-    if (split != null) {
-      splitPart(index, split);
-      return;
-    }
-    TreeNode page = pages.fetchPage(part.createQuery(sentWrites));
-    List<TreeEntry> matches = new ArrayList<>(page.getEntryCount());
-    for (TreeEntry entry : page.listEntries()) {
-      if (SelectionPage.isMatch(entry)) {
-        matches.add(entry);
-      } else {
-        splitPart(index, SelectionPage.decodeSplit(entry));
-      }
-    }
-    parts.get(index).addMatches(matches, new KeyInterval(page.lowKey(), page.highKey()));
-  }
-
-  /** Leaves at {@code index} the prefixes that come first in the cursor's order. */
-  private void splitPart(int index, Split split) {
-    Part part = parts.get(index);
-    Part lower = part.restrictTerm(split, new KeyInterval(new byte[0], split.prefix()));
-    Part upper = part.restrictTerm(split, new KeyInterval(split.prefix(), null));
-    parts.set(index, descending ? upper : lower);
-    parts.add(descending ? lower : upper);
-  }
-
-  private List<KeyInterval> listReadIntervals(PrefixSet prefixes, KeyInterval suffixes) {
+  private List<KeyInterval> listReadIntervals(PrefixSet prefixes) {
     if (finished) {
       return prefixes.listIntervals(suffixes);
     }
@@ -136,135 +143,20 @@ public final class SelectionCursor implements EntryCursor {
         : prefixes.listIntervals(suffixes.getPartThrough(lastSuffix, descending));
   }
 
-  private final class Part {
-    final List<QueryTerm> terms;
+  /** The pages of one separate union. They grow with what it has read. */
+  private final class CandidatePages implements PageSource {
+    private long entryCount;
 
-    /** In the cursor's order. Those before {@link #firstWriteIndex} have been read. */
-    final List<Write> writes;
-
-    /** Entries of a page, whose keys are suffixes. */
-    final Queue<TreeEntry> matches = new ArrayDeque<>();
-
-    int firstWriteIndex;
-    KeyInterval unread;
-
-    Part(List<QueryTerm> terms, List<Write> writes, KeyInterval unread) {
-      this.terms = terms;
-      this.writes = writes;
-      this.unread = unread;
+    @Override
+    public TreeNode fetchPage(MapQuery query) {
+      TreeNode page = pages.fetchBarePage(query);
+      entryCount += page.getEntryCount();
+      return page;
     }
 
-    Selection createQuery(List<Write> sentWrites) {
-      KeyInterval suffixes =
-          firstWriteIndex + sentWrites.size() == writes.size()
-              ? unread
-              : unread.getPartThrough(sentWrites.getLast().suffix, descending);
-      return new Selection(
-          new Range(suffixes, descending, pages.getPageSize()), addWrites(sentWrites));
+    @Override
+    public int getPageSize() {
+      return Math.clamp(entryCount / 2, FIRST_CANDIDATE_COUNT, MapQuery.MAX_PAGE_ENTRIES);
     }
-
-    Part restrictTerm(Split split, KeyInterval prefixes) {
-      List<QueryTerm> restricted = new ArrayList<>(terms);
-      QueryTerm term = terms.get(split.termIndex());
-      restricted.set(
-          split.termIndex(),
-          TermSource.completeTerm(term, term.prefixes().restrictTo(prefixes), List.of()));
-      return new Part(
-          restricted,
-          writes.subList(firstWriteIndex, writes.size()).stream()
-              .filter(
-                  write -> write.termIndex != split.termIndex() || prefixes.contains(write.prefix))
-              .toList(),
-          unread);
-    }
-
-    void addMatches(List<TreeEntry> ascendingMatches, KeyInterval covered) {
-      matches.addAll(descending ? ascendingMatches.reversed() : ascendingMatches);
-      unread = unread.getRemainder(covered, descending);
-      while (firstWriteIndex < writes.size()
-          && !unread.contains(writes.get(firstWriteIndex).suffix)) {
-        firstWriteIndex++;
-      }
-    }
-
-    /** Returns all writes of the next suffixes that fit in a query, and of one suffix at least. */
-    List<Write> listNextWrites() {
-      int end = firstWriteIndex;
-      int sizeBytes = 0;
-      for (int index = firstWriteIndex; index < writes.size(); index++) {
-        Write write = writes.get(index);
-        sizeBytes += write.operation.entry().getSizeBytes();
-        if (sizeBytes > TermSource.MAX_PART_BYTES && end > firstWriteIndex) {
-          break;
-        }
-        if (index + 1 == writes.size()
-            || !Arrays.equals(write.suffix, writes.get(index + 1).suffix)) {
-          end = index + 1;
-        }
-      }
-      return writes.subList(firstWriteIndex, end);
-    }
-
-    private List<QueryTerm> addWrites(List<Write> sentWrites) {
-      if (sentWrites.isEmpty()) {
-        return terms;
-      }
-      List<QueryTerm> completed = new ArrayList<>(terms.size());
-      for (QueryTerm term : terms) {
-        List<Operation> operations =
-            selectWrites(sentWrites, completed.size()).stream().map(Write::operation).toList();
-        completed.add(TermSource.completeTerm(term, term.prefixes(), operations));
-      }
-      return completed;
-    }
-
-    @Nullable Split findSplitOfPrefixes() {
-      int count = 0;
-      int sizeBytes = 0;
-      for (QueryTerm term : terms) {
-        count += QueryTerm.countListedPrefixes(term.prefixes());
-        sizeBytes += QueryTerm.getMaxBytes(term.prefixes());
-      }
-      return count <= MapQuery.MAX_PREFIX_COUNT && sizeBytes <= TermSource.MAX_PART_BYTES
-          ? null
-          : halveLongestList(
-              terms.stream()
-                  .map(
-                      term ->
-                          term.prefixes() instanceof Listed listed
-                              ? listed.prefixes()
-                              : List.<byte[]>of())
-                  .toList());
-    }
-
-    /** Writes exceed the limit only if all have one suffix. */
-    @Nullable Split findSplitOfWrites(List<Write> sentWrites) {
-      int sizeBytes = 0;
-      for (Write write : sentWrites) {
-        sizeBytes += write.operation.entry().getSizeBytes();
-      }
-      return sizeBytes <= TermSource.MAX_PART_BYTES
-          ? null
-          : halveLongestList(
-              IntStream.range(0, terms.size())
-                  .mapToObj(
-                      index -> selectWrites(sentWrites, index).stream().map(Write::prefix).toList())
-                  .toList());
-    }
-  }
-
-  private static List<Write> selectWrites(List<Write> writes, int termIndex) {
-    return writes.stream().filter(write -> write.termIndex == termIndex).toList();
-  }
-
-  /** Takes ascending prefixes for each term. Returns null if no term has two. */
-  private static @Nullable Split halveLongestList(List<List<byte[]>> prefixesByTerm) {
-    int termIndex =
-        IntStream.range(0, prefixesByTerm.size())
-            .boxed()
-            .max(Comparator.comparingInt(index -> prefixesByTerm.get(index).size()))
-            .orElseThrow();
-    List<byte[]> prefixes = prefixesByTerm.get(termIndex);
-    return prefixes.size() < 2 ? null : new Split(termIndex, prefixes.get(prefixes.size() / 2));
   }
 }

@@ -63,6 +63,7 @@ class SelectionCursorTest {
   private int pageSize = 10;
   private long maxCursorBytes = Long.MAX_VALUE;
   private int requestCount;
+  private int maxRequestCount = Integer.MAX_VALUE;
   private int leafReadCount;
 
   /** The work that cursors report for each leaf. */
@@ -72,7 +73,7 @@ class SelectionCursorTest {
       new PageSource() {
         @Override
         public TreeNode fetchPage(MapQuery query) {
-          requestCount++;
+          assertThat(++requestCount).isLessThanOrEqualTo(maxRequestCount);
           byte[] request =
               MapRead.encodeAll(List.of(new MapRead(0, query, MapRead.PAGE, DependentReads.NONE)));
           assertThat(request.length).isLessThan(80 << 10);
@@ -147,6 +148,62 @@ class SelectionCursorTest {
     map.put(new Posting(9001, 1500));
     assertSelection(List.of(boundWords(0, 8000, 9002)), 5, 2990, descending);
     assertThat(requestCount).isGreaterThan(20);
+  }
+
+  /** Each document has one word of each term, except that every third lacks one of the terms. */
+  @ParameterizedTest
+  @CsvSource({"2,4000", "3,2500", "8,200", "16,200", "31,40", "32,1100"})
+  void requestsGrowWithTheSumOfWideTerms(int termCount, int wordCount) {
+    Random random = new Random(termCount);
+    int documentCount = Math.max(wordCount, 300);
+    for (int document = 0; document < documentCount; document++) {
+      int absentIndex = document % 3 == 0 ? random.nextInt(termCount) : -1;
+      for (int index = 0; index < termCount; index++) {
+        if (index != absentIndex) {
+          // Some words repeat, and a posting of the last documents is a write of the transaction.
+          int word = index / 2 * wordCount + (document * 7 + index) % wordCount;
+          maps.get(index % 2).put(new Posting(word, document));
+        }
+      }
+      if (document == documentCount - 20) {
+        maps.forEach(TestMap::commit);
+      }
+    }
+    maps.getFirst().remove(new Posting(7, 1));
+    pageSize = 4096;
+    maxRequestCount = 20 + 8 * termCount * (1 + wordCount / MapQuery.MAX_PREFIX_COUNT);
+    for (int trial = 0; trial < 6; trial++) {
+      List<Term> terms = new ArrayList<>();
+      for (int index = 0; index < termCount; index++) {
+        int low = index / 2 * wordCount;
+        terms.add(
+            trial % 3 == 0 || (trial % 3 == 1 && random.nextBoolean())
+                ? listWords(index % 2, IntStream.range(low, low + wordCount).toArray())
+                : boundWords(index % 2, low, low + wordCount));
+      }
+      requestCount = 0;
+      assertSelection(terms, trial, documentCount - trial, trial % 2 == 0);
+    }
+  }
+
+  /** A term of one word cannot be split, so the server applies it beside each wide term. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void singleWordNarrowsEveryWideTerm(int singleIndex) {
+    for (int document = 0; document < 30_000; document++) {
+      maps.get(0).put(new Posting(document % 6000, document));
+      maps.get(1).put(new Posting(document * 7 % 6000, document));
+      if (document % 100 == 0) {
+        maps.get(1).put(new Posting(6000, document));
+      }
+    }
+    maps.forEach(TestMap::commit);
+    List<Term> terms = new ArrayList<>(List.of(boundWords(0, 0, 5999), boundWords(1, 1, 6000)));
+    terms.add(singleIndex, listWords(1, 6000));
+    pageSize = 4096;
+    maxRequestCount = 16 + 2 * 6 * 2;
+
+    assertSelection(terms, 0, 30_000, singleIndex == 1);
   }
 
   @Test

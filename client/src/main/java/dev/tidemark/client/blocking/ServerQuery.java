@@ -38,13 +38,22 @@ final class ServerQuery implements EntryCursor, PageSource {
 
   @Override
   public TreeNode fetchPage(MapQuery query) {
-    int sizeBytes = new MapRead(0, query, MapRead.PAGE, dependents).getMaxBytes();
+    return fetchPage(query, dependents);
+  }
+
+  @Override
+  public TreeNode fetchBarePage(MapQuery query) {
+    return fetchPage(query, DependentReads.NONE);
+  }
+
+  private TreeNode fetchPage(MapQuery query, DependentReads reads) {
+    int sizeBytes = new MapRead(0, query, MapRead.PAGE, reads).getMaxBytes();
     if (sizeBytes > MAX_QUERY_BYTES) {
       throw new IllegalArgumentException(
           "The query has %s bytes with one key for each term; the limit is %s. Use fewer terms"
               .formatted(sizeBytes, MAX_QUERY_BYTES));
     }
-    return map.fetchPage(query, dependents);
+    return map.fetchPage(query, reads);
   }
 
   @Override
