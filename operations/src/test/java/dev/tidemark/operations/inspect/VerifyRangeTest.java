@@ -12,11 +12,16 @@ import dev.tidemark.testkit.LocalCluster;
 import dev.tidemark.transport.control.ControlClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @StartsProcesses
 class VerifyRangeTest {
@@ -42,6 +47,39 @@ class VerifyRangeTest {
           .extracting(RangeVerifier.Entry::oid)
           .containsExactly(firstOid + 8, firstOid + 9);
       assertThat(second.endOid()).isEqualTo(endOid);
+    }
+  }
+
+  /** The scan reads by address, and only records that a checkpoint has synced. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "shuffled"})
+  void rangeOfCompressedObjectsIsFullInEveryOrderOfRecords(String order) {
+    int objectCount = 640;
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long firstOid = client.allocateOids(objectCount);
+      long endOid = firstOid + objectCount;
+      List<Long> oids = new ArrayList<>(LongStream.range(firstOid, endOid).boxed().toList());
+      if (order.equals("shuffled")) {
+        Collections.shuffle(oids, new Random(1));
+      }
+      long tid = 0;
+      for (long oid : order.equals("descending") ? oids.reversed() : oids) {
+        tid = client.begin().create(oid, new byte[256 << 10]).commit();
+      }
+      server.restart();
+
+      List<Long> objectCounts = new ArrayList<>();
+      try (ControlClient control =
+          ControlClient.connect(server.getAddress(), Duration.ofMinutes(1))) {
+        for (long oid = firstOid; oid < endOid && objectCounts.size() < 4; ) {
+          RangeVerifier.Result result =
+              verifyRange(control, new RangeVerifier.Request(tid, oid, endOid, false));
+          objectCounts.add(result.objectCount());
+          oid = result.endOid();
+        }
+      }
+      assertThat(objectCounts).containsExactly(256L, 256L, 128L);
     }
   }
 

@@ -74,9 +74,12 @@ public final class RangeVerifier {
   /** By index in the batch, with null for an OID that is not checked yet or has no version. */
   private final @Nullable Entry[] entries;
 
+  /** The sizes of the checked versions, by index in the batch. */
+  private final int[] storedSizes;
+
+  private final int[] expandedSizes;
   private final List<DanglingReference> danglingReferences = new ArrayList<>();
-  private long storedBytes;
-  private long expandedBytes;
+  private long scannedExpandedBytes;
 
   /** Holds {@code largeObjectLock} while it has an object above 2 MiB in memory. */
   RangeVerifier(ObjectStore store, Request request, Lock largeObjectLock) {
@@ -86,6 +89,8 @@ public final class RangeVerifier {
     // Stored sizes differ between members, and a range that they end differently is read again.
     batch = OidBatch.selectBatch(store, request.firstOid(), request.endOid(), MAX_EXPANDED_BYTES);
     entries = new Entry[batch.oids().length];
+    storedSizes = new int[entries.length];
+    expandedSizes = new int[entries.length];
   }
 
   static List<Long> planRanges(ObjectStore store, PlanRequest request) {
@@ -102,32 +107,40 @@ public final class RangeVerifier {
   Result verifyRange(LongConsumer throttle) {
     Result result = readRange();
     // The batch's size would count every patched object as the largest node.
-    throttle.accept(storedBytes);
+    throttle.accept(Arrays.stream(storedSizes).asLongStream().sum());
     return result;
   }
 
+  /**
+   * The scan goes by address, so its results may all be beyond the range's end. Only the bytes
+   * below an OID decide whether the range ends there.
+   */
   private Result readRange() {
     long[] oids = batch.oids();
     LongSet unscannedOids = new LongOpenHashSet(store.scanDevice(oids, this::checkScannedVersion));
+    long expandedBytes = 0;
     for (int index = 0; index < oids.length; index++) {
+      if (expandedBytes >= MAX_EXPANDED_BYTES) {
+        return createResult(oids[index]);
+      }
       if (entries[index] == null) {
-        if (index > 0 && expandedBytes >= MAX_EXPANDED_BYTES) {
-          return createResult(oids[index]);
-        }
         entries[index] =
             unscannedOids.contains(oids[index]) && !store.verifyOnDevice(oids[index])
                 ? new Entry(oids[index], 0, false)
                 : loadAndCheckVersion(oids[index]);
       }
+      expandedBytes += expandedSizes[index];
     }
     return createResult(batch.endOid());
   }
 
   private void checkScannedVersion(Version version) {
     if (version.startTid() <= request.snapshotTid()
-        && expandedBytes < MAX_EXPANDED_BYTES
+        && scannedExpandedBytes < MAX_EXPANDED_BYTES
         && !isLarge(version)) {
-      entries[Arrays.binarySearch(batch.oids(), version.oid())] = checkVersion(version);
+      int index = Arrays.binarySearch(batch.oids(), version.oid());
+      entries[index] = checkVersion(version);
+      scannedExpandedBytes += expandedSizes[index];
     }
   }
 
@@ -166,8 +179,9 @@ public final class RangeVerifier {
       }
       // Servers may differ in whether they store a version compressed.
       byte[] plain = Compression.expand(envelope);
-      storedBytes += envelope.length;
-      expandedBytes += plain.length;
+      int index = Arrays.binarySearch(batch.oids(), oid);
+      storedSizes[index] = envelope.length;
+      expandedSizes[index] = plain.length;
       checksum = Envelope.getChecksum(plain);
       try {
         Envelope.streamReferencedOids(plain)
@@ -208,9 +222,12 @@ public final class RangeVerifier {
     List<Entry> rangeEntries = new ArrayList<>();
     long digest = 0;
     long objectCount = 0;
+    long storedBytes = 0;
     boolean hasDamage = false;
-    for (Entry entry : entries) {
+    for (int index = 0; index < entries.length; index++) {
+      Entry entry = entries[index];
       if (entry != null && entry.oid() < endOid) {
+        storedBytes += storedSizes[index];
         rangeEntries.add(entry);
         digest =
             HashCommon.murmurHash3(HashCommon.murmurHash3(digest + entry.oid()) + entry.digest());
