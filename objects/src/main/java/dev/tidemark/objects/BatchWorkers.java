@@ -4,6 +4,7 @@ import dev.tidemark.base.concurrent.DaemonThreads;
 import dev.tidemark.base.concurrent.ParallelLoop;
 import dev.tidemark.client.internal.CallerProgress;
 import dev.tidemark.client.internal.TransactionCaller;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -49,8 +50,8 @@ record BatchWorkers(int threadCount) {
             sourceLock.unlock();
           }
         };
-    String caller = TransactionCaller.findCaller();
-    new ParallelLoop(task -> startWorker(task, caller), threadCount)
+    ThreadFactory threads = createThreadFactory();
+    new ParallelLoop(task -> threads.newThread(task).start(), threadCount)
         .forEachIndex(
             threadCount,
             _ -> {
@@ -66,13 +67,17 @@ record BatchWorkers(int threadCount) {
             });
   }
 
-  private static void startWorker(Runnable task, String caller) {
-    Supplier<Boolean> operation =
-        () -> {
-          task.run();
-          return true;
-        };
-    DaemonThreads.createThread("tidemark-bulk", () -> TransactionCaller.callAs(caller, operation))
-        .start();
+  /** Returns a factory whose threads run transactions on behalf of the present caller. */
+  static ThreadFactory createThreadFactory() {
+    String caller = TransactionCaller.findCaller();
+    return task -> {
+      Supplier<Boolean> operation =
+          () -> {
+            task.run();
+            return true;
+          };
+      return DaemonThreads.createThread(
+          "tidemark-bulk", () -> TransactionCaller.callAs(caller, operation));
+    };
   }
 }

@@ -1,17 +1,21 @@
 package dev.tidemark.objects;
 
 import dev.tidemark.client.Priority;
+import dev.tidemark.client.internal.CallerProgress;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Inserts members in parallel transactions of about {@link BatchWorkers#TARGET_COMMIT_BYTES}. Each
- * is an ordinary commit with all its entries, so the indexes stay exact and usable. Thread-safe.
+ * is an ordinary commit with all its entries, so the indexes stay exact and usable.
+ *
+ * <p>The calling thread reads the stream and encodes each value, so that it knows a batch's size
+ * before it takes another value.
  */
 final class BulkLoad<T> {
   private static final int FIRST_BATCH_SIZE = 16;
@@ -19,11 +23,13 @@ final class BulkLoad<T> {
   /** A transaction remembers this many lookups of unique keys. */
   private static final int MAX_BATCH_SIZE = 4096;
 
+  private record EncodedValue<T>(T value, byte[] data) {}
+
   /** {@code firstIndex} is the position of the first value in the stream. */
-  private record Batch<T>(long firstIndex, List<T> values) {}
+  private record Batch<T>(long firstIndex, List<EncodedValue<T>> values) {}
 
   /** The first {@code valueCount} values of a batch are done. */
-  private record Result(int valueCount, int insertedCount, long sizeBytes) {}
+  private record Result(int valueCount, int insertedCount, long entryBytes) {}
 
   /** A value's stored size, and its key in each unique index that has one, by the index's name. */
   private record Candidate(int dataBytes, Map<String, byte[]> uniqueKeys) {}
@@ -33,11 +39,16 @@ final class BulkLoad<T> {
   private final @Nullable Index<T, ?, ?> identityIndex;
   private final JobOutcome outcome;
 
-  /** Only the thread that reads the stream uses it. */
+  // Only the thread that reads the stream uses these three.
   private long takenCount;
+  private List<EncodedValue<T>> pendingValues = new ArrayList<>();
+  private long pendingDataBytes;
 
-  /** Follows what the last transaction could hold. */
-  private volatile int batchSize = FIRST_BATCH_SIZE;
+  /** Doubles with each transaction, so that a small load also uses every thread. */
+  private volatile int maxBatchSize = FIRST_BATCH_SIZE;
+
+  /** A little more than the entries of a value took in the last transaction. */
+  private volatile long expectedEntryBytes;
 
   /** A value is skipped if a member has its key in {@code identityIndex}. */
   BulkLoad(
@@ -54,43 +65,70 @@ final class BulkLoad<T> {
   }
 
   /** Returns the number of inserted members. */
-  long insertValues(Iterator<? extends T> values, BatchWorkers workers) {
+  long insertValues(Stream<? extends T> values, BatchWorkers workers) {
     return outcome.runJob(() -> insertBatches(values, workers));
   }
 
-  private long insertBatches(Iterator<? extends T> values, BatchWorkers workers) {
-    // Only this thread can refuse a call inside a transaction, and must do so before any commit.
-    Batch<T> first = takeBatch(values);
-    if (first != null) {
-      insertBatch(first);
-      workers.<Batch<T>>processBatches(() -> takeBatch(values), this::insertBatch);
+  private long insertBatches(Stream<? extends T> values, BatchWorkers workers) {
+    BatchPipeline pipeline = new BatchPipeline(workers);
+    try (pipeline) {
+      // The stream's iterator would buffer all that a flatMap makes of one element.
+      values.sequential().forEachOrdered(value -> addValue(value, pipeline));
+      pipeline.checkFailure();
+      insertBatch(takeBatch());
     }
+    pipeline.checkFailure();
     return outcome.getSavedCount();
   }
 
-  private @Nullable Batch<T> takeBatch(Iterator<? extends T> values) {
-    List<T> batch = new ArrayList<>();
-    for (int count = batchSize; count > 0 && values.hasNext(); count--) {
-      batch.add(Objects.requireNonNull(values.next(), "values has a null element"));
+  private void addValue(T value, BatchPipeline pipeline) {
+    pipeline.checkFailure();
+    Objects.requireNonNull(value, "values has a null element");
+    try {
+      byte[] data = database.codec.encodeObject(collection.castMember(value), null).data();
+      pendingValues.add(new EncodedValue<>(value, data));
+      pendingDataBytes += data.length;
+    } catch (IllegalArgumentException | SchemaException e) {
+      throw describeFailure(takenCount + pendingValues.size(), e);
     }
-    takenCount += batch.size();
-    return batch.isEmpty() ? null : new Batch<>(takenCount - batch.size(), batch);
+    if (pendingValues.size() < maxBatchSize
+        && pendingDataBytes + pendingValues.size() * expectedEntryBytes
+            < BatchWorkers.TARGET_COMMIT_BYTES) {
+      return;
+    }
+    Batch<T> batch = takeBatch();
+    if (batch.firstIndex() == 0) {
+      // Only this thread can refuse a call inside a transaction, and must do so before any commit.
+      insertBatch(batch);
+    } else {
+      pipeline.startBatch(() -> insertBatch(batch));
+    }
+  }
+
+  private Batch<T> takeBatch() {
+    Batch<T> batch = new Batch<>(takenCount, pendingValues);
+    takenCount += pendingValues.size();
+    pendingValues = new ArrayList<>();
+    pendingDataBytes = 0;
+    return batch;
   }
 
   private void insertBatch(Batch<T> batch) {
-    List<T> values = batch.values();
+    List<EncodedValue<T>> values = batch.values();
     for (int next = 0; next < values.size(); ) {
       Batch<T> remaining =
           new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
+      if (remaining.firstIndex() > 0) {
+        CallerProgress.HAS_LOADED.markReached();
+      }
       Result result =
           outcome.commitBatch(
               () -> database.run(transaction -> insertPrefix(transaction, remaining)),
               Result::insertedCount);
       next += result.valueCount();
-      // A slightly smaller batch rarely needs a second transaction.
-      long batchBytes = BatchWorkers.TARGET_COMMIT_BYTES * 7L / 8;
-      long fittingCount = batchBytes * result.valueCount() / (result.sizeBytes() + 1);
-      batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), 1, MAX_BATCH_SIZE);
+      // With this margin, a batch rarely needs a second transaction.
+      expectedEntryBytes = result.entryBytes() * 8 / 7 / result.valueCount();
+      maxBatchSize = Math.min(2 * maxBatchSize, MAX_BATCH_SIZE);
     }
   }
 
@@ -111,7 +149,7 @@ final class BulkLoad<T> {
             && dataBytes + transaction.getEntryBytes() < BatchWorkers.TARGET_COMMIT_BYTES;
         valueCount++) {
       Candidate candidate = candidates.get(valueCount);
-      T value = batch.values().get(valueCount);
+      T value = batch.values().get(valueCount).value();
       dataBytes += candidate.dataBytes();
       try {
         if (identity == null || !isPresent(transaction, identity, candidate)) {
@@ -125,23 +163,19 @@ final class BulkLoad<T> {
         throw describeFailure(batch.firstIndex() + valueCount, e);
       }
     }
-    return new Result(valueCount, createdCount, dataBytes + transaction.getEntryBytes());
+    return new Result(valueCount, createdCount, transaction.getEntryBytes());
   }
 
-  /** Looks up the unique keys of as many of {@code values} as a transaction can hold, together. */
+  /** Looks up the unique keys of {@code batch} together. */
   private List<Candidate> loadUniqueKeys(
       ObjectTransaction transaction, CollectionVersion version, Batch<T> batch) {
-    List<T> values = batch.values();
+    List<EncodedValue<T>> values = batch.values();
     UniqueKeyPrefetch prefetch = new UniqueKeyPrefetch(version);
     List<Candidate> candidates = new ArrayList<>();
-    long dataBytes = 0;
-    while (candidates.size() < values.size() && dataBytes < BatchWorkers.TARGET_COMMIT_BYTES) {
+    while (candidates.size() < values.size()) {
       try {
-        T value = collection.castMember(values.get(candidates.size()));
-        byte[] data =
-            database.codec.encodeObject(value, null, null, transaction.fieldLossCheck).data();
+        byte[] data = values.get(candidates.size()).data();
         candidates.add(new Candidate(data.length, prefetch.addMember(0, null, data)));
-        dataBytes += data.length;
       } catch (IllegalArgumentException | SchemaException e) {
         throw describeFailure(batch.firstIndex() + candidates.size(), e);
       }

@@ -75,15 +75,15 @@ public final class IndexedCollection<T> {
    * their number. Each transaction has all index entries of its members, and yields to the commits
    * of {@link dev.tidemark.client.Priority#NORMAL} priority. Call it outside any transaction.
    *
-   * <p>It reads {@code values} as it goes, on one of its threads at a time. After an exception, any
-   * of the values that it has read may be members; {@link #insertAbsent} can resume such a load.
+   * <p>It reads {@code values} as it goes, on the calling thread. After an exception, any of the
+   * values that it has read may be members; {@link #insertAbsent} can resume such a load.
    *
    * @throws UniqueViolationException if a member or another value has the unique key of a value
    * @throws IncompleteJobException if an outage, interrupt or refusal follows saved values
    */
   public long insertAll(Stream<? extends T> values) {
     return new BulkLoad<>(database, this, null)
-        .insertValues(values.iterator(), BatchWorkers.createForThisProcess());
+        .insertValues(values, BatchWorkers.createForThisProcess());
   }
 
   /**
@@ -99,7 +99,7 @@ public final class IndexedCollection<T> {
           "uniqueIndex must be unique, but %s is not".formatted(uniqueIndex.name));
     }
     return new BulkLoad<>(database, this, uniqueIndex)
-        .insertValues(values.iterator(), BatchWorkers.createForThisProcess());
+        .insertValues(values, BatchWorkers.createForThisProcess());
   }
 
   /**

@@ -16,11 +16,11 @@ import dev.tidemark.tree.TreeEntry;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.IntSummaryStatistics;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -209,7 +209,7 @@ public final class PersistentSortedMap<K, V> {
    */
   public PersistentSortedMap<K, V> buildFromSorted(
       ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
-    runOrDoom(transaction, () -> fillMap(transaction, entries.iterator()));
+    runOrDoom(transaction, () -> fillMap(transaction, entries));
     return this;
   }
 
@@ -398,26 +398,35 @@ public final class PersistentSortedMap<K, V> {
         .put(encodeEntry(transaction, new Encoded(entry.key(), keyOids), stored.value(), stored));
   }
 
-  private void fillMap(ObjectTransaction transaction, Iterator<? extends Map.Entry<K, V>> entries) {
+  private void fillMap(ObjectTransaction transaction, Stream<? extends Map.Entry<K, V>> entries) {
     MapWriter map = openForWriting(transaction);
     if (map.openCursor(KeyInterval.ALL, false).readNext() != null) {
       throw new IllegalStateException("A bulk build requires an empty collection");
     }
     map.clear();
-    byte[] previousKey = null;
-    for (long index = 0; entries.hasNext(); index++) {
-      Map.Entry<K, V> next = entries.next();
-      TreeEntry entry =
-          createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
-      if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
-        throw new IllegalArgumentException(
-            "Keys must be strictly ascending, but the key at index "
-                + index
-                + " is not above its predecessor");
-      }
-      previousKey = entry.key();
-      map.put(entry);
-    }
+    // The stream's iterator would buffer all that a flatMap makes of one element.
+    entries
+        .sequential()
+        .forEachOrdered(
+            new Consumer<Map.Entry<K, V>>() {
+              private byte @Nullable [] previousKey;
+              private long index;
+
+              @Override
+              public void accept(Map.Entry<K, V> next) {
+                TreeEntry entry =
+                    createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
+                if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
+                  throw new IllegalArgumentException(
+                      "Keys must be strictly ascending, but the key at index "
+                          + index
+                          + " is not above its predecessor");
+                }
+                previousKey = entry.key();
+                index++;
+                map.put(entry);
+              }
+            });
   }
 
   private TreeEntry createEntry(

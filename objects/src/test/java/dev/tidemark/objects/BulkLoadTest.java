@@ -8,6 +8,7 @@ import static dev.tidemark.objects.BulkFixture.createStory;
 import static dev.tidemark.objects.BulkFixture.streamStories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.objects.BulkFixture.Story;
 import dev.tidemark.objects.index.MemberEntries;
@@ -94,6 +95,39 @@ class BulkLoadTest {
   }
 
   @Test
+  void failureOfABatchEndsAnEndlessStream() {
+    Stream<Story> values =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> createStory(number == 500 ? 0 : number));
+
+    assertThatThrownBy(
+            () -> new BulkLoad<>(database, stories, null).insertValues(values, new BatchWorkers(3)))
+        .isInstanceOf(UniqueViolationException.class);
+  }
+
+  @Test
+  void interruptOfTheReadingThreadEndsTheLoadWithItsCount() {
+    Stream<Story> values =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(
+                number -> {
+                  if (number == 500) {
+                    Thread.currentThread().interrupt();
+                  }
+                  return createStory(number);
+                });
+
+    IncompleteJobException failure =
+        catchThrowableOfType(
+            IncompleteJobException.class,
+            () ->
+                new BulkLoad<>(database, stories, null).insertValues(values, new BatchWorkers(3)));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertIndexesMatch(stories, failure.getSavedCount());
+  }
+
+  @Test
   void aRepeatedKeyIsRefusedOrSkipped() {
     assertThatThrownBy(() -> stories.insertAll(streamRepeatedStories()))
         .isInstanceOf(UniqueViolationException.class);
@@ -111,7 +145,7 @@ class BulkLoadTest {
         IntStream.range(0, 16).mapToObj(number -> new Story("large" + number, 0, largeBody));
 
     new BulkLoad<>(database, stories, null)
-        .insertValues(Stream.concat(streamStories(16), large).iterator(), new BatchWorkers(1));
+        .insertValues(Stream.concat(streamStories(16), large), new BatchWorkers(1));
 
     assertIndexesMatch(stories, 32);
     long commitCount =

@@ -244,7 +244,7 @@ class JobOutcomeTest {
         switch (job) {
           case INSERT_ALL, INSERT_ABSENT ->
               new BulkLoad<>(database, items, job == Job.INSERT_ALL ? null : BY_NUMBER)
-                  .insertValues(streamItems(ITEM_COUNT).iterator(), ONE_WORKER);
+                  .insertValues(streamItems(ITEM_COUNT), ONE_WORKER);
           case UPDATE_ALL ->
               new BulkUpdate<>(database, items, "job", JobOutcomeTest::addTag)
                   .updateMembers(ONE_WORKER, null);
