@@ -8,6 +8,7 @@ import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.codec.Encoded;
 import dev.tidemark.objects.expression.IndexDefinition.Kind;
+import dev.tidemark.objects.expression.KeyEvaluator;
 import dev.tidemark.objects.index.MemberEntries;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.objects.query.EntrySelection;
@@ -503,8 +504,8 @@ public final class IndexQuery<T, K, V> {
 
   /**
    * Deletes the members that this query selects, in short parallel transactions of batch priority,
-   * and returns their number. Each evaluates the query again, so the query's own snapshot may be
-   * closed. After a failure, call it again from any process.
+   * and returns their number. It evaluates the query again in the latest snapshot, so the query's
+   * own snapshot may be closed. After a failure, call it again from any process.
    *
    * {@snippet :
    * long count = database.read(tx -> articles.select(tx, BY_SECTION).equalTo("old")).deleteAll();
@@ -540,6 +541,27 @@ public final class IndexQuery<T, K, V> {
     copy.condition = condition;
     copy.descending = descending;
     return copy;
+  }
+
+  /** Returns whether the indexes have entries for {@code member} that this query selects. */
+  boolean selectsMember(ObjectVersion member) {
+    byte[] data = member.data();
+    CollectionVersion memberOf = MemberWriter.findCollection(snapshot, member);
+    if (data == null || memberOf == null || memberOf.oid != collection.oid) {
+      return false;
+    }
+    KeyEvaluator evaluator = collection.createEvaluator(member.oid(), data);
+    return selection.selectsMember(
+        map -> {
+          List<byte[]> entryKeys = new ArrayList<>();
+          for (StoredIndex each : collection.indexes) {
+            if (each.getHandle().equals(map)) {
+              MemberEntries.computeEntries(each, member.oid(), evaluator)
+                  .visitEntries(entry -> entryKeys.add(entry.key()));
+            }
+          }
+          return entryKeys;
+        });
   }
 
   private long deleteMembers(@Nullable Consumer<JobProgress> listener) {

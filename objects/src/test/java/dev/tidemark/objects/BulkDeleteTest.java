@@ -2,13 +2,21 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.internal.InternalReadTransaction;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code deleteAll} beside a writer that commits after each of its transactions. */
 final class BulkDeleteTest {
@@ -50,26 +58,119 @@ final class BulkDeleteTest {
         .isZero();
   }
 
-  /** Deletes all posts on one thread of another client, and returns their number. */
-  private long deleteWithWriter(ObjectDatabase.Action<ObjectTransaction> writer) {
+  /** After each of its transactions, a writer adds more members than that has deleted. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, POST_COUNT})
+  void endsBesideAFasterWriter(int insertedScore) {
+    posts.insertAll(IntStream.range(0, POST_COUNT).mapToObj(Post::new));
+    AtomicInteger writeCount = new AtomicInteger();
+
+    deleteWithWriter(
+        tx -> {
+          assertThat(writeCount.incrementAndGet()).isLessThan(20);
+          for (int count = 0; count < 2 * MemberBatch.MAX_MEMBER_COUNT; count++) {
+            posts.insert(tx, new Post(insertedScore));
+          }
+        });
+
+    assertThat(listScores()).containsOnly(insertedScore);
+  }
+
+  @Test
+  void keepsMembersThatStopMatchingAfterTheyWereListed() {
+    posts.insertAll(IntStream.range(0, POST_COUNT).mapToObj(Post::new));
+    int movedCount = 20;
+
+    long deletedCount =
+        deleteWithWriter(
+            query -> query.atLeast(0),
+            tx -> {
+              // The first page is gone once the call has listed its snapshot.
+              if (posts.select(tx, BY_SCORE).equalTo(0).countEntries() == 0
+                  && posts.select(tx, BY_SCORE).equalTo(-1).countEntries() == 0) {
+                for (Member<Post> post :
+                    posts.select(tx, BY_SCORE).atLeast(POST_COUNT - 2 * movedCount).listMembers()) {
+                  int score = post.value().score();
+                  tx.set(post.reference(), new Post(score % 2 == 0 ? -1 : score + 2));
+                }
+              }
+            });
+
+    assertThat(deletedCount).isEqualTo(POST_COUNT - movedCount);
+    assertThat(listScores()).hasSize(movedCount).containsOnly(-1);
+  }
+
+  @Test
+  void continuesInALaterSnapshotIfItsFirstHasExpired() {
+    posts.insertAll(IntStream.range(0, POST_COUNT).mapToObj(Post::new));
     TidemarkClient client = SERVER.connectClient();
-    TidemarkClient hookedClient =
-        (TidemarkClient)
-            Proxy.newProxyInstance(
-                TidemarkClient.class.getClassLoader(),
-                new Class<?>[] {TidemarkClient.class},
+    AtomicInteger listingCount = new AtomicInteger();
+    ObjectDatabase hooked =
+        ObjectDatabase.open(
+            createProxy(
+                TidemarkClient.class,
                 (_, method, arguments) -> {
                   Object result = method.invoke(client, arguments);
-                  if (Set.of("run", "read").contains(method.getName())) {
-                    TestDatabase.catchUp(database);
-                    database.execute(writer);
-                    client.beginLatest().close();
-                  }
-                  return result;
-                });
+                  return method.getName().equals("beginAt") && listingCount.incrementAndGet() == 1
+                      ? expireAfterFirstDeletion((InternalReadTransaction) result)
+                      : result;
+                }),
+            Post.class);
+    IndexedCollection<Post> hookedPosts = hooked.openCollection(name, Post.class, BY_SCORE);
+    IndexQuery<Post, Integer, Void> query = hooked.read(tx -> hookedPosts.select(tx, BY_SCORE));
+
+    assertThat(new BulkDelete<>(hooked, query).deleteMembers(new BatchWorkers(1), null))
+        .isEqualTo(POST_COUNT);
+    assertThat(listingCount).hasValue(2);
+    assertThat(listScores()).isEmpty();
+  }
+
+  private InternalReadTransaction expireAfterFirstDeletion(InternalReadTransaction snapshot) {
+    return createProxy(
+        InternalReadTransaction.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("findCachedStartTid") && listScores().size() < POST_COUNT) {
+            throw new SnapshotTooOldException("The snapshot has expired");
+          }
+          return method.invoke(snapshot, arguments);
+        });
+  }
+
+  private List<Integer> listScores() {
+    TestDatabase.catchUp(database);
+    return database.read(
+        tx -> posts.select(tx, BY_SCORE).listEntries().stream().map(IndexEntry::getKey).toList());
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private long deleteWithWriter(ObjectDatabase.Action<ObjectTransaction> writer) {
+    return deleteWithWriter(query -> query, writer);
+  }
+
+  /** Deletes the selected posts on one thread of another client, and returns their number. */
+  private long deleteWithWriter(
+      UnaryOperator<IndexQuery<Post, Integer, Void>> condition,
+      ObjectDatabase.Action<ObjectTransaction> writer) {
+    TidemarkClient client = SERVER.connectClient();
+    TidemarkClient hookedClient =
+        createProxy(
+            TidemarkClient.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(client, arguments);
+              if (Set.of("run", "read").contains(method.getName())) {
+                TestDatabase.catchUp(database);
+                database.execute(writer);
+                client.beginLatest().close();
+              }
+              return result;
+            });
     ObjectDatabase hooked = ObjectDatabase.open(hookedClient, Post.class);
     IndexedCollection<Post> hookedPosts = hooked.openCollection(name, Post.class, BY_SCORE);
     IndexQuery<Post, Integer, Void> query = hooked.read(tx -> hookedPosts.select(tx, BY_SCORE));
-    return new BulkDelete<>(hooked, query).deleteMembers(new BatchWorkers(1), null);
+    return new BulkDelete<>(hooked, condition.apply(query))
+        .deleteMembers(new BatchWorkers(1), null);
   }
 }

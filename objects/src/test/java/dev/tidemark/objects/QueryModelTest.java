@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.RandomQuery.Article;
 import dev.tidemark.objects.RandomQuery.Row;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -180,6 +182,17 @@ class QueryModelTest {
         .isEqualTo(expected.stream().map(row -> row.key() + row.oid()).toList());
     assertThat(query.listValues())
         .isEqualTo(expected.stream().map(row -> model.get(row.oid())).toList());
+    // The test that deleteAll applies to a member that has changed since it was listed.
+    assertThat(
+            snapshot
+                .unwrap()
+                .loadVersions(model.keySet().stream().mapToLong(Long::longValue).toArray())
+                .stream()
+                .filter(query::selectsMember)
+                .map(ObjectVersion::oid)
+                .collect(Collectors.toSet()))
+        .as("seed %s", seed)
+        .isEqualTo(expected.stream().map(Row::oid).collect(Collectors.toSet()));
     if (!entries.isEmpty()) {
       int middle = entries.size() / 2;
       assertThat(query.after(entries.get(middle)).countEntries())

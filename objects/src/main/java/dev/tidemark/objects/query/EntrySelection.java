@@ -11,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -121,6 +123,16 @@ public record EntrySelection(
                 each.toPrefixSet()
                     .listIntervals(suffixes)
                     .forEach(interval -> visitor.accept(each.map(), interval)));
+  }
+
+  /** Returns whether it selects the member whose entries have the given keys in each map. */
+  public boolean selectsMember(Function<MapHandle, List<byte[]>> entryKeysByMap) {
+    Map<MapHandle, List<byte[]>> computedKeys = new HashMap<>();
+    return streamConditions()
+        .allMatch(
+            each ->
+                computedKeys.computeIfAbsent(each.map(), entryKeysByMap).stream()
+                    .anyMatch(entryKey -> each.selectsEntry(entryKey, suffixes)));
   }
 
   /** Returns the token of a page whose last entry has {@code entryKey}. */

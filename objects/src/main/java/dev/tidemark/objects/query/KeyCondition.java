@@ -80,6 +80,16 @@ public record KeyCondition(
     return new PrefixSet.Bounded(KeyInterval.ALL, keyTypes).getPrefix(entryKey);
   }
 
+  /**
+   * Returns whether it selects the key of an entry, and {@code suffixes} has the entry's suffix.
+   */
+  boolean selectsEntry(byte[] entryKey, KeyInterval suffixes) {
+    byte[] key = readKey(entryKey);
+    return listsKey(key)
+        && interval.contains(entryKey)
+        && suffixes.contains(Arrays.copyOfRange(entryKey, key.length, entryKey.length));
+  }
+
   private boolean listsKey(byte[] key) {
     return keys == null || Collections.binarySearch(keys, key, Arrays::compareUnsigned) >= 0;
   }
