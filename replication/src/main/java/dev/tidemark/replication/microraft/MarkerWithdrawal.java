@@ -5,6 +5,7 @@ import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalReply;
 import dev.tidemark.replication.microraft.peer.DepositMessage.WithdrawalRequest;
 import dev.tidemark.replication.microraft.store.Deposit;
 import java.io.IOException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,7 @@ final class MarkerWithdrawal {
   private final long processId;
   private final long startNanos;
   private boolean pending = true;
+  private boolean holderRemoved;
 
   MarkerWithdrawal(RaftContext context, int selfId, long processId) {
     this.context = context;
@@ -54,7 +56,7 @@ final class MarkerWithdrawal {
       return;
     }
     Deposit deposit = context.getLog().getStateFile().findDeposit();
-    if (deposit != null) {
+    if (deposit != null && !holderRemoved) {
       for (Member peer : context.getConsensus().listPeers()) {
         if (peer.id() == deposit.holderId()) {
           context.getNetwork().sendMessage(peer, new WithdrawalRequest(deposit.token(), processId));
@@ -79,6 +81,14 @@ final class MarkerWithdrawal {
       }
       endWithdrawal();
     }
+  }
+
+  /** A disk that was rolled back to its deposit may name a holder that has been removed since. */
+  void onNewerMembership(List<Member> committedMembers) {
+    Deposit deposit = context.getLog().getStateFile().findDeposit();
+    holderRemoved |=
+        deposit != null
+            && committedMembers.stream().noneMatch(member -> member.id() == deposit.holderId());
   }
 
   /** A leader that lasts has a majority, which can verify this server without the holder. */

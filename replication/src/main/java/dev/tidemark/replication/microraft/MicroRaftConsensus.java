@@ -269,7 +269,10 @@ final class MicroRaftConsensus implements Consensus {
 
   @Override
   public List<Member> listPeers() {
-    return state.remoteMembers().stream().map(Endpoint::getMember).toList();
+    return state.remoteMembers().stream()
+        .filter(endpoint -> !endpoint.equals(Endpoint.PLACEHOLDER))
+        .map(Endpoint::getMember)
+        .toList();
   }
 
   @Override

@@ -203,6 +203,9 @@ final class RaftDriver implements RaftContext, PeerNetwork.Handler {
       return false;
     }
     deposit.onHello(peer);
+    if (peer.membersIndex() > hello.membersIndex()) {
+      withdrawal.onNewerMembership(peer.members());
+    }
     return hello.acceptsPeer(peer);
   }
 

@@ -189,6 +189,34 @@ class MarkerDepositTest {
   }
 
   @Test
+  void diskThatIsRolledBackToItsDepositDoesNotWaitForARemovedHolder() throws IOException {
+    depositMarker();
+    Backup backup = cluster.takeBackup(depositor);
+    cluster.startAfterReboot(depositor);
+    absent.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    Node added = cluster.addNode(false);
+    cluster.changeMembers(
+        List.of(holder.getMember(), depositor.getMember(), absent.getMember(), added.getMember()));
+    cluster.stop(holder);
+    cluster.commit();
+    cluster.changeMembers(
+        List.of(depositor.getMember(), absent.getMember(), added.getMember().toVoter()));
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+    List<Node> voters = List.of(depositor, absent, added);
+    voters.forEach(cluster::stop);
+    cluster.restoreBackup(depositor, backup);
+
+    for (Node voter : voters) {
+      cluster.startAfterReboot(voter);
+    }
+
+    cluster.commit();
+  }
+
+  @Test
   void tokenIsReturnedOnce() throws IOException {
     depositMarker();
     Backup backup = cluster.takeBackup(depositor);

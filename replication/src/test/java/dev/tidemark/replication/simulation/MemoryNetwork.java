@@ -1,5 +1,6 @@
 package dev.tidemark.replication.simulation;
 
+import dev.tidemark.base.Invariant;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.microraft.peer.PeerTransport;
 import dev.tidemark.replication.microraft.peer.PeerTransport.FrameChannel;
@@ -99,6 +100,7 @@ public final class MemoryNetwork {
 
     @Override
     public void connect(String address, FrameHandler handler) {
+      Invariant.check(!address.isEmpty(), "a dialed member has an address");
       thread.schedule(drawLatencyNanos(), () -> finishConnect(address, handler));
     }
 
