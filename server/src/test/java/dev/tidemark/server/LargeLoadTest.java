@@ -15,6 +15,7 @@ import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.VersionPart;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,25 @@ class LargeLoadTest {
     assertThat(reader.cancelledTransferCount).isOne();
   }
 
+  @Test
+  void wholeLoadsOfOneConnectionWaitUntilItsEarlierRepliesCanLeave() {
+    long[] oids = LongStream.rangeClosed(3, 10).toArray();
+    for (long oid : oids) {
+      writer.commit(new Write(oid, Write.CREATE, Envelope.encode(new byte[1 << 20], new long[0])));
+    }
+    Client reader = server.connect();
+    store.hasParts = false;
+    store.wholeLoadCount = 0;
+    store.onWholeLoad = () -> reader.setWritable(false);
+
+    reader.submit(new Load(reader.watermark, oids));
+    assertThat(store.wholeLoadCount).isOne();
+
+    store.onWholeLoad = () -> {};
+    reader.setWritable(true);
+    assertThat(reader.received).filteredOn(Loaded.class::isInstance).hasSize(oids.length);
+  }
+
   private static byte[] createEnvelope() {
     byte[] data = new byte[OBJECT_BYTES];
     new SplittableRandom(1).nextBytes(data);
@@ -98,7 +118,9 @@ class LargeLoadTest {
   private static final class Store extends ForwardingObjectStore {
     int wholeLoadCount;
     int damagedOffset = -1;
+    boolean hasParts = true;
     Runnable onPart = () -> {};
+    Runnable onWholeLoad = () -> {};
 
     Store() {
       super(TestStores.openStore());
@@ -118,6 +140,7 @@ class LargeLoadTest {
     @Override
     public Version load(long oid, long snapshotTid) {
       wholeLoadCount++;
+      onWholeLoad.run();
       return store.load(oid, snapshotTid);
     }
 
@@ -128,7 +151,7 @@ class LargeLoadTest {
       if (offset == damagedOffset) {
         part.bytes()[0] ^= 1;
       }
-      return part;
+      return hasParts ? part : null;
     }
   }
 }

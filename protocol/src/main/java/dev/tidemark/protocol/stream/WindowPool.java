@@ -122,6 +122,14 @@ public final class WindowPool {
     return usedBytes > capacityBytes / 6;
   }
 
+  /**
+   * Returns how much one connection may read at once, for small or for large replies. They are
+   * charged only when they are complete, and must not fill the pool by themselves.
+   */
+  public long getMaxReadBytes() {
+    return capacityBytes / 4;
+  }
+
   public long getCapacityBytes() {
     return capacityBytes;
   }

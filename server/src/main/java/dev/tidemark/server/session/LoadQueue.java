@@ -60,6 +60,9 @@ final class LoadQueue {
 
   private record Unreadable() implements DiskResult {}
 
+  /** A version that cannot be read in parts, and may exceed a frame. */
+  private record WholeLoad(Request request, long oid) {}
+
   /** A task's reply may be as large as those of this many disk reads. */
   private static final int DISK_READS_PER_TASK = 4;
 
@@ -125,11 +128,13 @@ final class LoadQueue {
   private final Runnable onProgress;
   private final ReadQueues.Clients reads;
   private final Queue<Request> requests = new ArrayDeque<>(0);
+  private final Queue<WholeLoad> wholeLoads = new ArrayDeque<>(0);
   private final LargeVersionQueue largeVersions;
   private int requestCount;
   private int queuedOidCount;
   private int diskReadCount;
   private boolean stepQueued;
+  private boolean loadingWhole;
 
   /** {@code flush} calls {@link #advance} now, and {@code onProgress} in a later task. */
   LoadQueue(
@@ -244,6 +249,7 @@ final class LoadQueue {
    */
   void advance() {
     largeVersions.sendParts();
+    startWholeLoad();
     if (!canRead()) {
       return;
     }
@@ -281,6 +287,8 @@ final class LoadQueue {
   private boolean canReadDisk() {
     return diskReadCount == 0
         || (diskReadCount < MAX_DISK_READS
+            && (long) diskReadCount * connection.getFrameBytes()
+                < connection.getWindowPool().getMaxReadBytes()
             && (!connection.getWindowPool().isScarce()
                 || diskReadCount * connection.getFrameBytes() < connection.getCredit(Lane.BULK)));
   }
@@ -378,7 +386,7 @@ final class LoadQueue {
     List<Version> versions = new ArrayList<>();
     for (int size = 0;
         request.hasNext()
-            && size < REPLY_BYTES
+            && size < Math.min(REPLY_BYTES, connection.getWindowPool().getMaxReadBytes())
             && canReadDisk()
             && (size == 0 || !hasPassed(deadlineNanos)); ) {
       long oid = request.oids[request.nextIndex++];
@@ -445,15 +453,29 @@ final class LoadQueue {
     onProgress.run();
   }
 
-  /** Only a whole load repairs a record. Its size may be unknown, so it runs alone. */
+  /** Only a whole load repairs a record, or builds a patched version. */
   private void repairVersion(Request request, long oid) {
     diskReadCount++;
+    wholeLoads.add(new WholeLoad(request, oid));
+    startWholeLoad();
+  }
+
+  /** Its size may be unknown, so it runs alone, and only once the earlier replies can leave. */
+  private void startWholeLoad() {
+    if (loadingWhole || wholeLoads.isEmpty() || !connection.isWritable(Lane.BULK)) {
+      return;
+    }
+    loadingWhole = true;
+    WholeLoad load = wholeLoads.remove();
     reads
         .peers()
         .submitRead(
             Limits.MAX_OBJECT_BYTES,
-            () -> new Reply(loadBlocking(oid, request.snapshotTid)),
-            result -> completeDiskRead(request, oid, result));
+            () -> new Reply(loadBlocking(load.oid, load.request.snapshotTid)),
+            result -> {
+              loadingWhole = false;
+              completeDiskRead(load.request, load.oid, result);
+            });
   }
 
   private void endLargeVersion(Request request, long oid, boolean sent) {

@@ -69,7 +69,11 @@ public final class PartSender {
     if (reading || !transfer.needsPart()) {
       return;
     }
-    int maxBytes = MAX_PART_FRAMES * connection.getFrameBytes();
+    int maxBytes =
+        Math.clamp(
+            connection.getWindowPool().getMaxReadBytes() / LargeVersionQueue.MAX_TRANSFERS,
+            connection.getFrameBytes() / 16,
+            MAX_PART_FRAMES * connection.getFrameBytes());
     int partBytes =
         connection.getWindowPool().isScarce()
             ? Math.clamp(connection.getCredit(lane), connection.getFrameBytes() / 16, maxBytes)
