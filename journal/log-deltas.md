@@ -52,6 +52,23 @@ The servers' own objects, such as the access policy, stay whole, since apply loa
 **Found in the review:** an overwrite used to replace a damaged base. With deltas, an object that a server never loads stays damaged there, its chain cannot be merged, and all later segments of patches are kept
 until the scrubber's next pass, up to a week later. So a failed merge now reports the object, and `ChainRepairer` repairs it at once. That also covers the store's own deltas and the patches of nodes.
 
+## A base that is damaged on every server
+
+Release 0.4 kept a confirmed write in three cases that deltas can lose. In each, every server's copy of the base is damaged or gone.
+
+| Case | Now |
+|---|---|
+| The damage precedes the commit | The primary cannot read the base, and logs the whole version. A two-phase vote or a wait for locks used to keep its deltas without a limit; they now expire a second after that read |
+| The standbys' bases are damaged, and the primary is lost before they are repaired | A standby finds the damage at a load, at the merge within ten minutes, and now also when the chain exceeds its limit, which took 64 deltas. A repair that further deltas overtake now applies them to the peer's version, where it used to fail for as long as the object was written. And `storage.scrub_rate=0B` no longer stops these repairs |
+| The damage follows the commit, and precedes every server's merge | Remains |
+
+**No design with deltas closes the last case.** At the acknowledgment only the log is durable, and a delta has under a third of the version's bytes. If all servers then crash, the rest exists only in the base.
+So closing it means logging whole versions.
+
+**It does not lower the number of faults that the cluster tolerates.** A version is lost only if each server has lost one record of its chain: one fault for each server. As many faults lose it in 0.4, where each
+server has one whole record, or a local delta on a base, and the log repairs nothing after a checkpoint. What has grown is the number of records that such a fault can hit, from one or two to at most 13 in memory or 65
+on the disk, and only until the merge. Checking each base at apply would shorten the second case, but that read, 5 to 20 µs a write on the apply thread, is what this design exists to avoid.
+
 ## Measurements
 
 Three servers and 60 clients on five CPUs of a busy host: `vandel` with 150,000 objects at 0.4x, and `publishing` with 10,000 articles at 0.5x. Old (ecb90e44) and new (bd9f2bba) took turns, twice each, and every answer was checked.

@@ -187,6 +187,19 @@ class LoggedDeltaTest {
   }
 
   @Test
+  void aVoteWhoseBaseWasReadASecondBeforeItsFinishIsLoggedWhole() {
+    addMembers(FormatLevels.RELEASE_0_5);
+    Vote vote = client.createVote(false, 0, new long[0], createWrite(OID, baseTid, 1));
+    assertThat(client.call(vote)).isInstanceOf(Voted.class);
+    server.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.call(new Finish(vote.commitId(), 0))).isInstanceOf(Saved.class);
+
+    assertThat(appliedDeltas).isEmpty();
+    assertStoredRevision(OID, 1);
+  }
+
+  @Test
   void aClientCannotSendADelta() {
     addMembers(FormatLevels.RELEASE_0_5);
     Delta delta =

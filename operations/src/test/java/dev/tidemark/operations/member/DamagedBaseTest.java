@@ -19,17 +19,24 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @StartsProcesses
 class DamagedBaseTest {
   @TempDir Path directory;
 
-  @Test
-  void aMemberAppliesDeltasOnADamagedBaseAndRepairsTheObjectWithoutALoad() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"8MiB", "0B"})
+  void aMemberAppliesDeltasOnADamagedBaseAndRepairsTheObjectWithoutALoad(String scrubRate)
+      throws IOException {
     byte[] data = Arrays.copyOf(DiskFaultTest.createData(0), 8000);
-    try (LocalCluster cluster = TestCluster.configure(directory).create().start()) {
+    try (LocalCluster cluster =
+        TestCluster.configure(directory)
+            .setting("storage.scrub_rate", scrubRate)
+            .create()
+            .start()) {
       waitUntil(
           "the log may hold deltas",
           () -> fetchStatus(cluster, 0).formatLevel() >= FormatLevels.RELEASE_0_5);

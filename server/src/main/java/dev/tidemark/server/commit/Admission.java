@@ -127,7 +127,7 @@ final class Admission implements AdmissionQueue.Listener {
   List<Write> selectLoggedWrites() {
     return Objects.requireNonNull(decoded)
         .deltas()
-        .replaceWrites(getFootprint().loggedWrites(), context.environment().store());
+        .replaceWrites(getFootprint().loggedWrites(), context.validation());
   }
 
   /** Returns the footprint of a vote that is active or small, and otherwise null. */
@@ -269,7 +269,7 @@ final class Admission implements AdmissionQueue.Listener {
             () -> {
               Decoding result =
                   small != null
-                      ? new Decoding(small.withEncodedDeltas(context.environment().store()), null)
+                      ? new Decoding(small.withEncodedDeltas(context.validation()), null)
                       : decodeRequest(admitted, storesLocks, admittedFlow);
               context.scheduler().execute(() -> onDecoded(result));
             });
@@ -312,7 +312,7 @@ final class Admission implements AdmissionQueue.Listener {
     LockSet lockSet = result.locks();
     try {
       return new Decoding(
-          result.withoutLocks().withEncodedDeltas(context.environment().store()),
+          result.withoutLocks().withEncodedDeltas(context.validation()),
           storesLocks && lockSet != null
               ? context.lockStorage().storeLocks(lockSet, admitted.size(), admittedFlow)
               : null);

@@ -54,7 +54,7 @@ final class ChainRepairer {
     }
   }
 
-  /** A delta that is applied during the repair builds on the damaged version, so that fails too. */
+  /** A version that was superseded during its repair may have a damaged successor. */
   private boolean tryRepairObject(long oid) {
     try {
       long tid = Math.max(store.getLastTid(), store.getCurrentTid(oid));

@@ -43,7 +43,10 @@ public final class Scrubber implements AutoCloseable {
   private long objectCount;
   private long totalBytes;
 
-  /** Starts a pass every {@code interval}. A {@code bytesPerSecond} of 0 turns it off. */
+  /**
+   * Starts a pass every {@code interval}. A {@code bytesPerSecond} of 0 leaves only the {@link
+   * ChainRepairer}.
+   */
   public Scrubber(RepairingStore store, ServerCore core, Duration interval, long bytesPerSecond) {
     this.store = store;
     this.chainRepairer = new ChainRepairer(store, () -> closed.getCount() == 0);
@@ -53,16 +56,16 @@ public final class Scrubber implements AutoCloseable {
   }
 
   public void start() {
-    if (bytesPerSecond > 0) {
-      thread.start();
-    }
+    thread.start();
   }
 
   private void runPasses() {
     long delayNanos = Math.min(interval.toNanos(), MAX_START_DELAY.toNanos());
     while (pauseUnlessClosed(delayNanos)) {
       long startNanos = System.nanoTime();
-      runPass();
+      if (bytesPerSecond > 0) {
+        runPass();
+      }
       delayNanos = interval.toNanos() - (System.nanoTime() - startNanos);
     }
   }

@@ -16,6 +16,7 @@ import dev.tidemark.storage.segment.DeltaCodec;
 import dev.tidemark.transport.control.ControlException;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,15 +72,13 @@ class ChainRepairerTest {
   }
 
   @Test
-  void repeatsARepairThatADeltaHasOvertaken() {
-    beforeReply = this::applyDelta;
-    repairer.repairDueObjects(0);
-    beforeReply = () -> {};
-    assertThat(store.loadIfResident(OID, store.getLastTid())).isNull();
+  void repairsAnObjectWhoseDeltasOvertakeEveryRequest() {
+    beforeReply = () -> IntStream.range(0, 3).forEach(_ -> applyDelta());
 
-    repairer.repairDueObjects(ChainRepairer.RETRY_DELAY_NANOS);
+    repairer.repairDueObjects(0);
 
     assertStoreIsIntact();
+    assertThat(requestCount).isOne();
   }
 
   private Version answerRequest(RepairRequest request) {

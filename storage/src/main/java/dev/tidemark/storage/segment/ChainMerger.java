@@ -193,9 +193,14 @@ final class ChainMerger {
       StoredVersion head = reader.readStoredVersion(address, oid, blocking);
       if (head != null) {
         byte[] envelope = compressEnvelope(head.envelope());
+        long skipAddress = store.skipPointers.addVersion(oid, baseAddress);
         RecordHeader header =
             RecordHeader.createHeader(
-                oid, head.header().tid(), envelope, head.header().previousAddress(), baseAddress);
+                oid,
+                head.header().tid(),
+                envelope,
+                head.header().previousAddress(),
+                skipAddress == RecordAddress.NONE ? baseAddress : skipAddress);
         return new MergedChain(address, baseAddress, header, envelope);
       }
       // A later delta may have moved the chain, and this one's segment may be deleted.

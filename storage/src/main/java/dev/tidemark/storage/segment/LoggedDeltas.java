@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.protocol.Mutation.Delta;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.VersionReader.StoredVersion;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +32,15 @@ final class LoggedDeltas {
   private final VersionReader reader;
   private final PatchAppender patchAppender;
   private final WholeWriter wholeWriter;
+  private final LongConsumer mergeRequester;
 
   LoggedDeltas(
       StoreState store,
       VersionReader reader,
       PatchAppender patchAppender,
-      WholeWriter wholeWriter) {
+      WholeWriter wholeWriter,
+      LongConsumer mergeRequester) {
+    this.mergeRequester = mergeRequester;
     this.store = store;
     this.reader = reader;
     this.patchAppender = patchAppender;
@@ -60,6 +64,8 @@ final class LoggedDeltas {
     boolean isChainFull = chainLength >= Patch.MAX_CHAIN_LENGTH;
     StoredVersion base = reader.readStoredVersion(address, oid, /* blocking= */ isChainFull);
     if (base == null && !isChainFull) {
+      // The chain is on the disk or damaged. A merge tells which, and reports damage for a repair.
+      mergeRequester.accept(oid);
       return patchAppender.appendDelta(tid, oid, payload, address);
     }
     byte[] envelope = base == null ? null : DeltaCodec.applyPayload(base.envelope(), payload);

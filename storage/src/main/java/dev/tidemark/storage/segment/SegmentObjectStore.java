@@ -56,7 +56,6 @@ public final class SegmentObjectStore implements ObjectStore {
   private final VersionReader reader;
   private final Checkpointer checkpointer;
   private final Maintenance maintenance;
-  private final SkipPointers skipPointers = new SkipPointers();
   private final PatchAppender patchAppender;
   private final ObjectDeltas deltas;
   private final LoggedDeltas loggedDeltas;
@@ -80,8 +79,10 @@ public final class SegmentObjectStore implements ObjectStore {
                 ? new ParallelLoop(encoderPool, ENCODER_COUNT)
                 : ParallelLoop.SERIAL);
     patchAppender = new PatchAppender(store);
-    loggedDeltas = new LoggedDeltas(store, reader, patchAppender, this::appendVersion);
     maintenance = new Maintenance(store, reader, checkpointer);
+    loggedDeltas =
+        new LoggedDeltas(
+            store, reader, patchAppender, this::appendVersion, maintenance::requestChainMerge);
   }
 
   /** Opens the store in {@code directory}, or creates an empty one. */
@@ -239,7 +240,7 @@ public final class SegmentObjectStore implements ObjectStore {
     } else if (store.index.getTid(oid) != 0) {
       previousAddress = restoreTombstone(oid, tid);
     }
-    long skipAddress = skipPointers.addVersion(oid, previousAddress);
+    long skipAddress = store.skipPointers.addVersion(oid, previousAddress);
     if (skipAddress == RecordAddress.NONE && RecordAddress.isPatch(previousAddress)) {
       skipAddress = store.index.getWholeAddress(oid);
     }
@@ -447,24 +448,41 @@ public final class SegmentObjectStore implements ObjectStore {
     long oid = version.oid();
     long damagedAddress = store.index.getAddress(oid);
     RecordHeader damaged = reader.readHeader(damagedAddress, oid, Version.OPEN);
+    var _ = reader.applyCurrentDeltas(version); // Waits for the disk outside the lock.
     store.writeLock.lock();
     try {
       store.checkFailure();
       if (version.startTid() != 0 && version.startTid() == Math.abs(store.index.getTid(oid))) {
-        long previousAddress =
-            damaged != null && damaged.tid() == version.startTid()
-                ? damaged.previousAddress()
-                : RecordAddress.LOST;
-        appendRecord(
-            RecordHeader.createHeader(
-                oid, version.startTid(), version.envelope(), previousAddress, RecordAddress.NONE),
-            version.envelope());
-      } else if (version.endTid() != Version.OPEN) {
+        replaceCurrentRecord(version, damaged);
+        return;
+      }
+      if (version.endTid() != Version.OPEN) {
         repairedHistory.addVersion(version);
+      }
+      // The deltas of an object that is written continuously overtake every repair.
+      Version current = reader.applyCurrentDeltas(version);
+      if (current != null) {
+        replaceCurrentRecord(
+            current, reader.readHeader(store.index.getAddress(oid), oid, Version.OPEN));
       }
     } finally {
       store.writeLock.unlock();
     }
+  }
+
+  private void replaceCurrentRecord(Version version, @Nullable RecordHeader damaged) {
+    long previousAddress =
+        damaged != null && damaged.tid() == version.startTid()
+            ? damaged.previousAddress()
+            : RecordAddress.LOST;
+    appendRecord(
+        RecordHeader.createHeader(
+            version.oid(),
+            version.startTid(),
+            version.envelope(),
+            previousAddress,
+            RecordAddress.NONE),
+        version.envelope());
   }
 
   @Override

@@ -6,8 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Gives every 32nd version of a frequently written object a pointer 32 versions back, and every
  * 1,024th a pointer 1,024 back, so that an old snapshot does not walk through all later versions.
  * It counts only whole records; one that ends a chain of patches otherwise points to the base. The
- * table is direct-mapped; a slot goes to the object that writes it most. The store's write lock
- * guards it.
+ * table is direct-mapped; a slot goes to the object that writes it most. Thread-safe.
  */
 final class SkipPointers {
   private static final int SLOT_BITS = 14;
@@ -26,7 +25,7 @@ final class SkipPointers {
   private final @Nullable Slot[] slots = new Slot[1 << SLOT_BITS];
 
   /** Returns the skip pointer for a new version that supersedes {@code previousAddress}. */
-  long addVersion(long oid, long previousAddress) {
+  synchronized long addVersion(long oid, long previousAddress) {
     if (previousAddress == RecordAddress.NONE) {
       return RecordAddress.NONE;
     }

@@ -46,6 +46,7 @@ final class StoreState implements AutoCloseable {
   final HistoryMeter history;
   final ExportLinks exportLinks;
   final DamageReports damageReports = new DamageReports();
+  final SkipPointers skipPointers = new SkipPointers();
 
   /** Receives new versions. */
   final SegmentWriter hotWriter;

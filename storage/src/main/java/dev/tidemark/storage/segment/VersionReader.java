@@ -368,6 +368,44 @@ final class VersionReader {
     return payload == null ? null : Patch.applyPatches(payload, patches.reversed());
   }
 
+  /**
+   * Returns the current version of an object, if that consists of intact deltas on the version
+   * {@code base}, whose own record is not read. Otherwise null.
+   */
+  @Nullable Version applyCurrentDeltas(Version base) {
+    long oid = base.oid();
+    byte[] baseEnvelope = base.envelope();
+    List<byte[]> payloads = new ArrayList<>();
+    long tid = store.index.getTid(oid);
+    try (Arena arena = Arena.ofConfined()) {
+      for (long address = store.index.getAddress(oid); tid > base.startTid(); ) {
+        if (!RecordAddress.isPatch(address)) {
+          return null;
+        }
+        MemorySegment bytes = readRecord(address, true, true, arena);
+        RecordHeader header = parseHeader(bytes, oid, Version.OPEN);
+        byte[] payload = header == null ? null : header.readPayload(bytes, 0);
+        if (header == null
+            || payload == null
+            || header.tid() != tid
+            || !ObjectDeltas.isDelta(header)) {
+          return null;
+        }
+        payloads.add(payload);
+        tid = DeltaCodec.getBaseTid(payload);
+        address = header.skipAddress();
+      }
+    }
+    byte[] envelope =
+        baseEnvelope == null || payloads.isEmpty() || tid != base.startTid()
+            ? null
+            : DeltaCodec.applyPayloads(baseEnvelope, payloads.reversed());
+    return envelope == null
+        ? null
+        : new Version(
+            oid, store.index.getTid(oid), Version.OPEN, ChainMerger.compressEnvelope(envelope));
+  }
+
   /** Follows the skip addresses from the delta {@code head} to a whole record. */
   private static byte @Nullable [] decodeDeltas(
       RecordHeader head, byte[] headPayload, LongFunction<MemorySegment> records) {

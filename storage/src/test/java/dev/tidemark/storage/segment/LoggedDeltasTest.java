@@ -129,6 +129,35 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
   }
 
   @Test
+  void aDamagedChainIsReportedOnceItIsLongerThanItsLimit() throws IOException {
+    disk.damageBytes(
+        DIRECTORY.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES + 100, new byte[8]);
+    for (int count = 0; count < 5; count++) {
+      applyDelta();
+    }
+
+    store.runBackgroundStep();
+
+    assertThat(store.takeDamagedOids()).containsExactly(OID);
+  }
+
+  @Test
+  void anOldVersionOfAnObjectWhoseDeltasWereAllMergedTakesFewReads() {
+    int versionCount = 3000;
+    while (store.getLastTid() < versionCount) {
+      applyDelta();
+      store.requestChainMerge(OID);
+      store.runBackgroundStep();
+    }
+    reopenStore();
+
+    assertVersionMatches(store, OID, 2);
+
+    assertThat(blockingReadCount).isBetween(1, 400);
+    assertEveryVersionMatches();
+  }
+
+  @Test
   void aMergeReportsADamagedChain() throws IOException {
     disk.damageBytes(
         DIRECTORY.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES + 100, new byte[8]);

@@ -10,7 +10,6 @@ import dev.tidemark.protocol.RequestSize;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.MapFootprint;
-import dev.tidemark.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -47,9 +46,7 @@ public record DecodedRequest(
     if (message instanceof Vote vote) {
       Footprint footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
-      WriteDeltas deltas =
-          WriteDeltas.selectWrites(
-              footprint.loggedWrites(), clusterKind, context.state().get(), context.store());
+      WriteDeltas deltas = WriteDeltas.selectWrites(footprint.loggedWrites(), clusterKind, context);
       return new DecodedRequest(null, footprint, footprint.createLocks(context), deltas, heapBytes);
     }
     return new DecodedRequest(
@@ -68,11 +65,11 @@ public record DecodedRequest(
   }
 
   /** Encodes the deltas that {@link #decode} has left, which may take milliseconds. */
-  public DecodedRequest withEncodedDeltas(StoreReader store) {
+  public DecodedRequest withEncodedDeltas(ValidationContext context) {
     if (footprint == null) {
       return this;
     }
-    WriteDeltas encoded = deltas.encodeWrites(footprint.loggedWrites(), store);
+    WriteDeltas encoded = deltas.encodeWrites(footprint.loggedWrites(), context);
     return new DecodedRequest(refusal, footprint, locks, encoded, heapBytes);
   }
 

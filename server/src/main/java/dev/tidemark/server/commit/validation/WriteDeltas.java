@@ -40,8 +40,15 @@ public final class WriteDeltas {
   /** So few take about as long as the wake-up of another thread, so an event loop encodes them. */
   private static final int MAX_INLINE_WRITE_COUNT = 4;
 
-  /** Replaces the write at {@code index} while {@code baseTid} is its object's current TID. */
-  private record Replacement(int index, long baseTid, Delta delta) {}
+  /** A base that was read earlier than this before the proposal may have been damaged since. */
+  private static final long MAX_READ_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Replaces the write at {@code index} while {@code baseTid} is its object's current TID.
+   *
+   * @param readNanos when the base was read
+   */
+  private record Replacement(int index, long baseTid, long readNanos, Delta delta) {}
 
   /** The indexes of the selected writes, until they are encoded. */
   private final IntList pendingIndexes;
@@ -58,7 +65,9 @@ public final class WriteDeltas {
    * selects none, since it has no peer that repairs a version whose base is damaged.
    */
   static WriteDeltas selectWrites(
-      List<Write> writes, ClusterKind clusterKind, ReplicatedState state, StoreReader store) {
+      List<Write> writes, ClusterKind clusterKind, ValidationContext context) {
+    ReplicatedState state = context.state().get();
+    StoreReader store = context.store();
     if (clusterKind == ClusterKind.STANDALONE
         || state.getFormatLevel() < FormatLevels.RELEASE_0_5) {
       return NONE;
@@ -82,7 +91,7 @@ public final class WriteDeltas {
     }
     WriteDeltas selected = new WriteDeltas(indexes, List.of());
     return indexes.size() <= MAX_INLINE_WRITE_COUNT
-        ? selected.encodeWrites(writes, store)
+        ? selected.encodeWrites(writes, context)
         : selected;
   }
 
@@ -92,20 +101,21 @@ public final class WriteDeltas {
   }
 
   /** Encodes those of the selected {@code writes} whose current versions are in memory. */
-  WriteDeltas encodeWrites(List<Write> writes, StoreReader store) {
+  WriteDeltas encodeWrites(List<Write> writes, ValidationContext context) {
     if (!hasPendingWrites()) {
       return this;
     }
+    long nowNanos = context.scheduler().getNanos();
     List<Replacement> encoded = new ArrayList<>(pendingIndexes.size());
     for (int index : pendingIndexes.toIntArray()) {
       Write write = writes.get(index);
-      Version base = store.loadIfResident(write.oid(), Version.OPEN - 1);
+      Version base = context.store().loadIfResident(write.oid(), Version.OPEN - 1);
       if (base == null) {
         continue;
       }
       Delta delta = DeltaCodec.encodeDelta(base, Objects.requireNonNull(write.envelope()));
       if (delta != null) {
-        encoded.add(new Replacement(index, base.startTid(), delta));
+        encoded.add(new Replacement(index, base.startTid(), nowNanos, delta));
       }
     }
     return new WriteDeltas(IntList.of(), encoded);
@@ -124,14 +134,16 @@ public final class WriteDeltas {
    * Returns the encoded {@code writes} as they are logged. The vote must hold its locks until it is
    * applied, so that each base which is current now is so at apply, on every member.
    */
-  public List<Write> replaceWrites(List<Write> writes, StoreReader store) {
+  public List<Write> replaceWrites(List<Write> writes, ValidationContext context) {
     if (replacements.isEmpty()) {
       return writes;
     }
+    long nowNanos = context.scheduler().getNanos();
     List<Write> loggedWrites = new ArrayList<>(writes);
     for (Replacement replacement : replacements) {
       Delta delta = replacement.delta();
-      if (store.getCurrentTid(delta.oid()) == replacement.baseTid()) {
+      if (context.store().getCurrentTid(delta.oid()) == replacement.baseTid()
+          && nowNanos - replacement.readNanos() < MAX_READ_AGE_NANOS) {
         loggedWrites.set(
             replacement.index(), new Write(delta.oid(), replacement.baseTid(), delta.envelope()));
       }
