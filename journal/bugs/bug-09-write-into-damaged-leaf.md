@@ -35,6 +35,10 @@ The mirror writes the patch instead, at apply, where the changed nodes are known
 **What remains.** The server needs `member recover` after a crash if a node that the replay reads is damaged in both stores. With every copy gone, nothing tells the leaf's other keys, or where it split. That decides the
 contents and OIDs of later nodes, which clients have cached under the same TIDs, so only a new cluster can continue.
 
+A replicated cluster had one more case, in which the damage precedes the vote. The primary had the leaf in its node cache, so the vote read nothing. The standbys lacked it, found every stored copy damaged,
+and stopped. A server now answers a peer's repair from its node cache if its stored copy is damaged (`LostMapObjectTest.standbysRepairALeafFromThePrimarysNodeCache`, which failed before). So each vote has seen an
+intact copy that every member can get, and a stop needs the loss of that copy afterwards: by damage, a crash, or an eviction before the standbys have asked.
+
 **Without a mirror.** A server that lacked the space for one, or whose write to it failed, used to log an error and continue until its next start. It now refuses
 writes of maps. Refusing until a restart would have made one full disk a lasting outage, so `NodeMirrorRebuilder` builds the mirror in the background. The refusal is what
 makes that simple: the nodes do not change during the copy. A vote that was granted earlier can still change one, and the build is then repeated. A build that does

@@ -8,7 +8,7 @@ it, as the manual said. A commit of 16 MB stopped the server, which then did not
 **Cause.** A background merge reports damage, and votes are refused during the four ticks before its installation. A commit of 5 MiB or more can start a merge and
 install it, so nothing has read the block before the commit is logged. The same holds for smaller commits that are all voted before the merge has failed.
 
-**Decision.** It stays, as a limit in the manual. To refuse such a commit, its vote would have to read every run that its ticks might merge, which depends on the commits before it;
+**First decision.** It stayed, as a limit in the manual. To refuse such a commit, its vote would have to read every run that its ticks might merge, which depends on the commits before it;
 writing without reading is the purpose of runs. Skipping the merge would give other OIDs than on a server with an intact copy. A logged commit that changes a tree's
 damaged node has the same effect and remedy. It takes the loss of every copy of one block.
 
@@ -22,9 +22,6 @@ damaged node has the same effect and remedy. It takes the loss of every copy of 
 | A standalone server skips the merge by itself | `EIO` can be transient. A replay after a crash would then compute other objects than the store already has |
 
 Apply can skip a merge only if the log says so, which takes a new command.
-
-**Tests.** Expected failures: `RunMapTest.largeWriteIsRefusedOrAppliedWhenItStartsAndInstallsAMergeOfADamagedBlock` and
-`smallWritesAreRefusedOrAppliedWhenAllAreVotedBeforeAMergeOfADamagedBlockStarts`.
 
 With 241 objects of a word index damaged in both copies, `index rebuild` made the collection writable again, and `gc` deleted the damaged map.
 
@@ -59,4 +56,37 @@ So a server may continue only as a new cluster, with the loss accepted, which is
 acknowledgment. The proof does not cover a C that no server has ever applied. Skipping that one safely needs a durable statement from every member that its present process received C and
 failed, and so does not work while a member is down. That protocol is not built.
 
-A model's independent review found that this proof does not cover the reported case, in which the damage precedes the vote. That case stays open.
+A model's independent review found that this proof does not cover the reported case, in which the damage precedes the vote. The third attempt is for that case.
+
+## Third attempt
+
+**Built:** the vote reads a superset of the inputs (`MergeInputs`). The primary sums each map's validated writes until they are applied (`RunWrites`), so the last vote of any group has counted all of it.
+
+| Unapplied writes of the map | They can cause | The vote reads |
+|---|---|---|
+| Within one table | One tick | Nothing if the background has read that tick's inputs, and otherwise those inputs |
+| More | Any merge | The tables and every run, breadth-first from the top and the pending merges, up to 256 MiB |
+
+The first row closes a case that the earlier entries missed: sequential small commits reach a due merge that a busy executor has not started. A scan is valid for 20 times its duration, so scans take at most 5% of a
+bulk load's time, whatever the disk. It holds one run's index and one read buffer, and needs no new format.
+
+| Also considered | Why not |
+|---|---|
+| An evaluating vote, with the writes in flight serialized | It is not even exact. A node's limit on its runs is a hash of its OID, and other commits allocate OIDs in between |
+| Prune the scan by the keys and sizes of the writes | Unsound, since a merged run's size has no useful bound in its inputs' sizes. And a node may merge for the removals of one word, which only merging counts, so any map with removals is still read whole |
+| Level 4: a commit installs only merges that the primary has read | A bulk load has 60 ticks in flight, so each node would merge once in 60 ticks, with inputs of 60 MiB: [bug 411](bug-411-merges-exhaust-heap.md) again |
+| Level 4: the entry lists the nodes that may merge | Sound by construction, but a deferred node grows by all that is in flight, unless the list is as good as the pruning above |
+| No limit on the scan | A commit of 1 MiB to an index of 300 GB would wait for a read of all of it |
+| All members agree to skip after the failure | Complete, and free without damage. Waiting for every member is no objection, since one that is down may have the block. But the decision lies behind the blocked entry, must bind members that restart, lose their disks or replay later, and so is a second consensus protocol. It needs a model first |
+
+### What remains
+
+A server stops only if it lacks an input and no peer supplies it. With the check, that takes one of these:
+
+1. **Every copy was damaged after the primary last read the object:** within the validity of a scan, or during the up to four ticks between a background merge and its installation. Every check precedes the
+   log, so every design has such an interval. Once the commit is acknowledged, the proof above applies.
+2. **The map exceeds 256 MiB** (about 20 million entries), the block lies beyond the scan, and a write of over four ticks both starts and installs its merge. This is no impossibility but a choice of cost:
+   before logging, a design must read every block that apply may read, and the table above shows why that set is the whole map. After logging, it needs the agreement in its last row.
+
+**Tests.** `LostMapObjectTest` (processes: one commit of 16 MB, and eight of 3 MB on three servers) failed before the change. `MergeInputsTest` has the two former expected failures, random damage under random
+writes with and without background merges, and case 2 as an expected failure.

@@ -64,6 +64,11 @@ public record MapWrite(
     return action == Action.UPDATE && operations.getCount() == 0;
   }
 
+  /** Returns whether it has operations that follow those which the map already has. */
+  public boolean appendsOperations() {
+    return operations.getCount() > 0 && (action == Action.UPDATE || action == Action.DISCARD);
+  }
+
   /** Returns whether a checked range holds a key of {@code written}. It walks the shorter list. */
   public boolean checksKeyOf(KeyOperations written) {
     return checks.size() <= written.getCount()

@@ -60,6 +60,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private final CommitContext context;
   private final Scheduler scheduler;
   private final Proposer proposer;
+  private final Fences fences;
   private final DiskBudget diskBudget;
   private final AdmissionQueue admissionQueue;
   private final ConflictIndex conflictIndex;
@@ -82,6 +83,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
     this.context = context;
     this.scheduler = context.scheduler();
     this.proposer = new Proposer(term, context);
+    this.fences = new Fences(proposer, context.state());
     this.diskBudget =
         new DiskBudget(() -> context.environment().log().listVoterIds(), scheduler.getNanos());
     IndexPageBudget indexPageBudget =
@@ -225,9 +227,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
   private void queryOutcome(CommitId commitId, Consumer<PrimaryReply> reply) {
     votes.abort(commitId);
     Runnable search = () -> reply.accept(findOutcome(commitId));
-    proposer.propose(
-        new Command.Fence(commitId),
-        whenApplied(() -> context.catchUpExecutor().execute(search), reply));
+    fences.fenceCommit(commitId, () -> context.catchUpExecutor().execute(search), reply);
   }
 
   private PrimaryReply findOutcome(CommitId commitId) {
@@ -304,7 +304,10 @@ final class CommitCoordinator implements PrimaryEndpoint {
                 || horizonPolicy.isMajorityUnderPressure(
                     environment.log().listVoterIds(), nowNanos),
             nowNanos);
-    long commitFloorTid = timeline.getTidBefore(context.settings().commitIdLifetime());
+    long commitFloorTid =
+        Math.max(
+            timeline.getTidBefore(context.settings().commitIdLifetime()),
+            fences.computeEarlyFloorTid(votes::getOldestBaseTid));
     proposer.propose(
         new Command.Tick(elapsedMillis, collector.limitHorizon(horizonTid), commitFloorTid), null);
     ownCommits.renewVotes();

@@ -113,6 +113,7 @@ final class Proposer {
   private long bytesInFlight;
   private long nextSequence;
   private long lastFenceSequence = -1;
+  private long loggedCommitFloorTid;
   private TidResidue residue;
   private long lastAssignedTid;
   private boolean flushScheduled;
@@ -358,6 +359,8 @@ final class Proposer {
       Completion completion = completions.get(index);
       switch (commands.get(index)) {
         case Command.Fence _ -> lastFenceSequence = nextSequence - 1;
+        case Command.Tick tick ->
+            loggedCommitFloorTid = Math.max(loggedCommitFloorTid, tick.commitFloorTid());
         case Command.Commit commit -> reportAppended(commit.commitId(), commit.tid(), completion);
         case Command.CommitStaged commit ->
             reportAppended(commit.commitId(), commit.tid(), completion);
@@ -369,6 +372,7 @@ final class Proposer {
   private void reportAppended(CommitId commitId, long tid, @Nullable Completion completion) {
     if (completion instanceof CommitCompletion commit
         && lastFenceSequence < nextSequence - entriesInFlight.size()
+        && commitId.baseTid() >= loggedCommitFloorTid
         && appliedState.get().acceptsCommit(commitId)) {
       commit.onAppended(tid);
     }

@@ -21,10 +21,12 @@ import dev.tidemark.server.commit.validation.DecodedRequest;
 import dev.tidemark.server.commit.validation.Footprint;
 import dev.tidemark.server.commit.validation.GrantValidation;
 import dev.tidemark.server.commit.validation.RecentKeys;
+import dev.tidemark.server.commit.validation.RunWrites;
 import dev.tidemark.server.state.Command;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -208,6 +210,11 @@ final class Votes {
     earlyVotes.clear();
   }
 
+  /** Returns the lowest {@code baseTid} of an open vote, or {@link Long#MAX_VALUE} without one. */
+  long getOldestBaseTid() {
+    return commits.keySet().stream().mapToLong(CommitId::baseTid).min().orElse(Long.MAX_VALUE);
+  }
+
   /** Returns a test of whether all votes that are open now have ended. */
   BooleanSupplier createBarrier() {
     long lastSequence = voteCount;
@@ -248,6 +255,9 @@ final class Votes {
     LockTable.@Nullable Request lockRequest;
     RecentKeys.@Nullable Pin keyPin;
     boolean hasReservation;
+
+    /** Empty before the validation. */
+    List<RunWrites.CountedWrite> runWrites = List.of();
 
     /** Keeps its wait from causing needless conflicts. Null if it did not wait. */
     RecentKeys.@Nullable Pin snapshotPin;
@@ -416,6 +426,9 @@ final class Votes {
       validatedGrant = resolveGrant();
       long waitedNanos = getNanosSinceRenewal();
       Footprint footprint = admission.getFootprint();
+      if (runWrites.isEmpty()) {
+        runWrites = conflictIndex.getRunWrites().addWrites(footprint);
+      }
       CommitCost requestCost =
           CommitCost.createFromVote(footprint, admission.getRequestHeapBytes());
       CommitCost bound =
@@ -646,6 +659,8 @@ final class Votes {
       commits.remove(header.commitId());
       earlyVotes.remove(this);
       charge.release();
+      conflictIndex.getRunWrites().removeWrites(runWrites);
+      runWrites = List.of();
       conflictIndex.getRecentKeys().unpin(keyPin);
       conflictIndex.getRecentKeys().unpin(snapshotPin);
       if (lockRequest != null) {

@@ -24,7 +24,9 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
+import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
+import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.NodeMirrorRebuilder;
 import dev.tidemark.storage.segment.NodeMirroringStore;
@@ -50,6 +52,7 @@ public final class Replica implements AutoCloseable {
   private final Resources resources = new Resources();
   private final SegmentObjectStore store;
   private final ObjectStore mirroredStore;
+  private final NodeCachingStore nodeCache;
   private final ChangeLog changeLog;
   private final ServerCore core;
   private final JobThrottle jobThrottle;
@@ -80,16 +83,18 @@ public final class Replica implements AutoCloseable {
               resources.add(new RemoteRepairSource(node::createPeerConnections)),
               node::listPeers,
               () -> getCore().getCounters().damagedRecords.increment());
+      nodeCache =
+          new NodeCachingStore(
+              repairingStore,
+              HeapShare.NODE_CACHE.getBytes(),
+              NodeWorkers.create(
+                  createPool("nodes", NodeWorkers.THREAD_COUNT),
+                  Runtime.getRuntime().availableProcessors()));
       ServerEnvironment environment =
           new ServerEnvironment(
               config.getSelf().id(),
               config.get(Settings.SUPERSEDED_SERVERS).servers(),
-              new NodeCachingStore(
-                  repairingStore,
-                  HeapShare.NODE_CACHE.getBytes(),
-                  NodeWorkers.create(
-                      createPool("nodes", NodeWorkers.THREAD_COUNT),
-                      Runtime.getRuntime().availableProcessors())),
+              nodeCache,
               new PeerBackedChangeLog(
                   changeLog,
                   resources.add(node.createPeerConnections(OUTCOME_TIMEOUT)),
@@ -166,7 +171,7 @@ public final class Replica implements AutoCloseable {
   }
 
   public Version readVersion(RepairRequest request) {
-    return request.readVersion(store, core::getState);
+    return request.readVersion(new CacheBackedStore(store, nodeCache), core::getState);
   }
 
   public ChangeLog getChangeLog() {
@@ -212,6 +217,29 @@ public final class Replica implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** A vote accepts a cached node unread, so the members that lack it need that copy. */
+  private static final class CacheBackedStore extends ForwardingObjectStore {
+    private final NodeCachingStore nodeCache;
+
+    CacheBackedStore(ObjectStore store, NodeCachingStore nodeCache) {
+      super(store);
+      this.nodeCache = nodeCache;
+    }
+
+    @Override
+    public Version load(long oid, long snapshotTid) {
+      try {
+        return store.load(oid, snapshotTid);
+      } catch (DamagedRecordException damage) {
+        Version cached = nodeCache.findCachedVersion(oid, snapshotTid);
+        if (cached == null) {
+          throw damage;
+        }
+        return cached;
+      }
+    }
   }
 
   /** The queue needs no bound of its own: each session bounds the tasks that it has outstanding. */

@@ -222,14 +222,27 @@ public final class NodeCachingStore extends ForwardingObjectStore {
         : store.loadIfResident(oid, snapshotTid);
   }
 
+  /**
+   * Returns the cache's copy of a node, for a peer whose stored copy is damaged like this one's.
+   */
+  public @Nullable Version findCachedVersion(long oid, long snapshotTid) {
+    return findVersion(oid, snapshotTid, /* onlyPatched= */ false);
+  }
+
   /** Saves the store a read for each patch. */
   private @Nullable Version findPatchedVersion(long oid, long snapshotTid) {
+    return findVersion(oid, snapshotTid, /* onlyPatched= */ true);
+  }
+
+  private @Nullable Version findVersion(long oid, long snapshotTid, boolean onlyPatched) {
     long storeTid = store.getLastTid();
     long cacheTid = evaluatedTid;
     // During a replay the store knows of commits that the cache does not.
     Selection selection =
         storeTid > cacheTid ? null : selectVersion(oid, Math.min(snapshotTid, cacheTid));
-    if (selection == null || !selection.isStoredAsPatch() || selection.endTid() <= snapshotTid) {
+    if (selection == null
+        || (onlyPatched && !selection.isStoredAsPatch())
+        || selection.endTid() <= snapshotTid) {
       return null;
     }
     return new Version(

@@ -211,6 +211,20 @@ public final class ReplicatedState {
     return commitId.baseTid() >= commitFloorTid && !fences.contains(commitId);
   }
 
+  public int getFenceCount() {
+    return fences.size();
+  }
+
+  /** Returns the lowest commit floor that leaves at most {@code maxCount} fences. */
+  public long computeFloorRetainingFences(int maxCount) {
+    if (fences.size() <= maxCount) {
+      return 0;
+    }
+    long[] baseTids = fences.stream().mapToLong(CommitId::baseTid).sorted().toArray();
+    // Release 0.4 logged a fence for any baseTid, so the sum must not overflow.
+    return Math.min(baseTids[baseTids.length - maxCount - 1], lastTid) + 1;
+  }
+
   public long getLastTid() {
     return lastTid;
   }

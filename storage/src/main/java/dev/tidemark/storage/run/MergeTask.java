@@ -1,6 +1,7 @@
 package dev.tidemark.storage.run;
 
 import dev.tidemark.tree.MalformedTreeException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ import org.slf4j.LoggerFactory;
 /** Computes a flush or a merge ahead of the commit that installs it. Thread-safe. */
 final class MergeTask implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MergeTask.class);
+
+  /** Whether this task or a vote has found its inputs intact. It does not retain the result. */
+  final AtomicBoolean inputsRead = new AtomicBoolean();
 
   /** Held during the computation. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -34,6 +38,7 @@ final class MergeTask implements Runnable {
       computation = null;
       if (started != null) {
         result = started.get();
+        inputsRead.set(true);
       }
     } catch (MalformedTreeException _) {
       malformedInputListener.run();

@@ -29,7 +29,7 @@ public final class RunEstimate {
   /** Adds a generous bound that needs no read. It lacks the objects that the action deletes. */
   public void addBound(MapWrite write) {
     RunLimits limits = RunLimits.fromNodeBytes(write.maxNodeBytes());
-    long pendingTickCount = continuesMap(write) ? PENDING_TICK_COUNT : 0;
+    long pendingTickCount = write.appendsOperations() ? PENDING_TICK_COUNT : 0;
     long tickCount = addOperations(write, limits, RunLimits.MAX_MERGES_PER_TICK) + pendingTickCount;
     objectCount += pendingTickCount * computeTickObjectCount(limits, RunLimits.MAX_MERGES_PER_TICK);
     mergeBytes += tickCount * RunLimits.MAX_MERGES_PER_TICK * limits.bufferBytes();
@@ -39,7 +39,7 @@ public final class RunEstimate {
   public void addWrite(RunStore runs, long rootOid, long tid, MapWrite write) {
     RunLimits limits = RunLimits.fromNodeBytes(write.maxNodeBytes());
     int levelCount = 2;
-    if (continuesMap(write)) {
+    if (write.appendsOperations()) {
       RunReader reader = new RunReader(runs, rootOid, tid, RunReader.Mode.BLOCKING);
       RunRoot root = reader.readRoot();
       levelCount = root.top().level() + 1;
@@ -81,12 +81,6 @@ public final class RunEstimate {
     return MERGE_COPY_COUNT * mergeBytes;
   }
 
-  /** Returns whether operations follow the stored ones. */
-  private static boolean continuesMap(MapWrite write) {
-    return write.operations().getCount() > 0
-        && (write.action() == MapWrite.Action.UPDATE || write.action() == MapWrite.Action.DISCARD);
-  }
-
   /** Returns the number of tables that the operations fill. */
   private long addOperations(MapWrite write, RunLimits limits, int mergesPerTick) {
     int operationBytes = write.operations().data().length;
@@ -99,7 +93,8 @@ public final class RunEstimate {
             ? (long) RunLimits.FLUSH_DELAY_TICKS * maxSlotCount
             : 0;
     tickObjectCount += tickCount * computeTickObjectCount(limits, mergesPerTick);
-    slotCount += Math.min(tickCount + (continuesMap(write) ? 1 : 0), tableCount) * maxSlotCount;
+    slotCount +=
+        Math.min(tickCount + (write.appendsOperations() ? 1 : 0), tableCount) * maxSlotCount;
     return tickCount;
   }
 

@@ -71,7 +71,9 @@ final class RunMapUpdate {
     RunRoot root =
         new RunRoot(write.maxNodeBytes(), tick + 1, top, List.of(table), List.of(), List.of());
     changes.writeObject(rootOid, root.encodeEnvelope());
-    return new RunMapState(root);
+    RunMapState state = new RunMapState(root);
+    runs.getMergeInputs().recordNextTick(rootOid, state);
+    return state;
   }
 
   /** Writes {@code operations} into the next slots, or as runs if they would fill a table. */
@@ -266,6 +268,7 @@ final class RunMapUpdate {
                     state, merge, inputBytes, () -> computeMerge(merge, node, limits, mergeLoop));
               });
     }
+    runs.getMergeInputs().recordNextTick(rootOid, state);
   }
 
   private void startTask(

@@ -46,6 +46,7 @@ public final class RunStore {
   /** The maps of which a started merge has found a malformed input. */
   private final Set<Long> failedRootOids = ConcurrentHashMap.newKeySet();
 
+  private final MergeInputs mergeInputs = new MergeInputs(this, MergeInputs.MAX_SCANNED_BYTES);
   private final long capacityBytes;
 
   /**
@@ -148,6 +149,10 @@ public final class RunStore {
     }
   }
 
+  public MergeInputs getMergeInputs() {
+    return mergeInputs;
+  }
+
   /**
    * Returns the number of objects that the action of {@code write} deletes. It may wait for the
    * disk.
@@ -191,6 +196,7 @@ public final class RunStore {
     } else {
       activeRootOids.remove(rootOid);
       failedRootOids.remove(rootOid);
+      mergeInputs.forgetMap(rootOid);
     }
   }
 

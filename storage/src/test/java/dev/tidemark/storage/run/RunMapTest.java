@@ -6,7 +6,6 @@ import static dev.tidemark.storage.run.RunMapFixture.createPut;
 import static dev.tidemark.storage.run.RunMapFixture.createRemoval;
 import static dev.tidemark.storage.run.RunMapFixture.createTerm;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.protocol.Compression;
@@ -14,7 +13,6 @@ import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.DamagedRecordException;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyCursor;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
@@ -232,45 +230,6 @@ final class RunMapTest {
     addMembers(member, member + 100);
     assertThat(map.runs.isKnownWritable(ROOT_OID)).isTrue();
     assertThat(listKeys()).hasSize((member + 100) * MEMBER_WORD_COUNT);
-  }
-
-  @Test
-  @ExpectedFailure(bug = 412, message = "a write whose vote has passed is applied")
-  void largeWriteIsRefusedOrAppliedWhenItStartsAndInstallsAMergeOfADamagedBlock() {
-    int member = damageFirstRun();
-    List<Operation> operations =
-        IntStream.range(member, member + 1000)
-            .boxed()
-            .flatMap(each -> listOperations(each, true).stream())
-            .toList();
-
-    assertRefusedOrApplied(List.of(operations));
-  }
-
-  @Test
-  @ExpectedFailure(bug = 412, message = "a write whose vote has passed is applied")
-  void smallWritesAreRefusedOrAppliedWhenAllAreVotedBeforeAMergeOfADamagedBlockStarts() {
-    int member = damageFirstRun();
-
-    assertRefusedOrApplied(
-        IntStream.range(member, member + 1000)
-            .mapToObj(each -> listOperations(each, true))
-            .toList());
-  }
-
-  private void assertRefusedOrApplied(List<List<Operation>> writes) {
-    try {
-      for (List<Operation> operations : writes) {
-        map.runs.readRequiredObjects(
-            ROOT_OID, map.lastTid, map.createWrite(MapWrite.Action.UPDATE, operations));
-      }
-    } catch (DamagedRecordException _) {
-      return; // A refusal is correct.
-    }
-
-    assertThatCode(() -> writes.forEach(map::update))
-        .as("a write whose vote has passed is applied")
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -11,10 +11,12 @@ import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.storage.run.UnappliedWrites;
 import dev.tidemark.tree.MalformedTreeException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -47,6 +49,7 @@ public final class ConflictIndex {
   private final ObjectStore store;
   private final RecentCommits recentCommits;
   private final RecentKeys recentKeys;
+  private final RunWrites runWrites;
   private final long maxVersionBytes;
 
   /** Runs the validations that read larger versions, one at a time. No thread waits for it. */
@@ -59,6 +62,7 @@ public final class ConflictIndex {
     this.largeReadExecutor = task -> loadExecutor.execute(() -> serialExecutor.execute(task));
     this.context = context;
     this.store = context.store();
+    this.runWrites = new RunWrites(context.store().getRuns());
 
     // Both hold the end of the change log, so one setting sizes them.
     long maxReferenceBytes = Long.highestOneBit(HeapShare.RECENT_REFERENCES.getBytes(heapBytes));
@@ -82,6 +86,11 @@ public final class ConflictIndex {
   /** Returns the memory of keys, which reservations pin. */
   public RecentKeys getRecentKeys() {
     return recentKeys;
+  }
+
+  /** Returns the sums to which a vote adds its writes before {@link #validate}. */
+  public RunWrites getRunWrites() {
+    return runWrites;
   }
 
   public GarbageGuard getGarbageGuard() {
@@ -120,7 +129,10 @@ public final class ConflictIndex {
     boolean defersKeys =
         footprint.maps().stream().anyMatch(RecentKeys::isLarge)
             && !garbageGuard.isExempt(footprint.vote());
+    Map<Long, UnappliedWrites> unreadRunMaps =
+        runWrites.selectUnreadMaps(footprint, context.scheduler().getNanos());
     if (absentTargets.isEmpty()
+        && unreadRunMaps.isEmpty()
         && !defersKeys
         && !belowFloor
         && (!belowKeyFloor || footprint.maps().isEmpty())
@@ -138,7 +150,8 @@ public final class ConflictIndex {
             absentTargets,
             floorTid,
             belowKeyFloor,
-            defersKeys ? recentKeys.copyDeferredWrites() : null);
+            defersKeys ? recentKeys.copyDeferredWrites() : null,
+            unreadRunMaps);
     boolean readsChangeLog =
         belowFloor
             || (belowKeyFloor && footprint.maps().stream().anyMatch(MapFootprint::hasAddition));

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.server.commit.lock.MapFootprint;
 import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.storage.DamagedRecordException;
+import dev.tidemark.storage.run.UnappliedWrites;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapWrite;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -32,6 +33,7 @@ final class DiskValidation {
   private final long floorTid;
   private final boolean belowKeyFloor;
   private final RecentKeys.@Nullable Writes deferredWrites;
+  private final Map<Long, UnappliedWrites> unreadRunMaps;
 
   /**
    * Prepares the checks.
@@ -40,6 +42,7 @@ final class DiskValidation {
    * @param floorTid the commits up to which the validation in memory has not covered
    * @param belowKeyFloor whether the memory of written keys does not reach the snapshot
    * @param deferredWrites those with which the vote's large map writes are not compared yet
+   * @param unreadRunMaps those whose merges may need objects that nothing has read, by root OID
    */
   DiskValidation(
       ValidationContext context,
@@ -47,7 +50,9 @@ final class DiskValidation {
       LongSet absentTargets,
       long floorTid,
       boolean belowKeyFloor,
-      RecentKeys.@Nullable Writes deferredWrites) {
+      RecentKeys.@Nullable Writes deferredWrites,
+      Map<Long, UnappliedWrites> unreadRunMaps) {
+    this.unreadRunMaps = unreadRunMaps;
     this.deferredWrites = deferredWrites;
     this.belowKeyFloor = belowKeyFloor;
     this.context = context;
@@ -125,8 +130,20 @@ final class DiskValidation {
         return conflict;
       }
       validation.readRequiredNodes();
+      readMergeInputs(map.rootOid());
     }
     return CheckedRoots.findRejection(vote, context, belowKeyFloor);
+  }
+
+  private void readMergeInputs(long rootOid) {
+    UnappliedWrites writes = unreadRunMaps.get(rootOid);
+    if (writes != null) {
+      long tid = context.state().get().getLastTid();
+      store
+          .getRuns()
+          .getMergeInputs()
+          .readInputs(rootOid, tid, writes, context.scheduler()::getNanos);
+    }
   }
 
   /** It comes first, because the other checks of a tree read those nodes one at a time (M10). */
