@@ -9,6 +9,8 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
+import dev.tidemark.server.admin.RangeVerifier;
+import dev.tidemark.server.command.Json;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.storage.Patch;
@@ -66,14 +68,26 @@ class DamagedBaseTest {
 
       restartServer(cluster, target);
 
+      // A repair may come between the deltas, or after the last has left a damaged record.
+      long lastTid = fetchStatus(cluster, (target + 1) % 3).lastTid();
+      waitUntil("the deltas are applied", () -> fetchStatus(cluster, target).lastTid() >= lastTid);
+      waitUntil("the object is repaired", () -> isObjectIntact(cluster, target, oid, lastTid));
       waitUntil(
-          "the object is repaired",
+          "the repair is logged",
           () -> readLog(cluster, target).contains("Replaced object " + oid));
-      assertThat(readLog(cluster, target)).contains("is a delta against its version of TID");
       cluster.killServer((target + 1) % 3);
       cluster.killServer((target + 2) % 3);
       byte[] envelope = DiskFaultTest.loadObject(cluster, target, oid);
       assertThat(Envelope.getData(Compression.expand(envelope))).isEqualTo(data);
+    }
+  }
+
+  /** Unlike a load, it repairs nothing. */
+  private static boolean isObjectIntact(LocalCluster cluster, int index, long oid, long tid) {
+    byte[] request = Json.encode(new RangeVerifier.Request(tid, oid, oid + 1, false));
+    try (ControlClient server = cluster.connect(index, Duration.ofSeconds(20))) {
+      byte[] reply = server.runCommand(RangeVerifier.COMMAND, request);
+      return Json.decode(reply, RangeVerifier.Result.class).objectCount() == 1;
     }
   }
 
