@@ -6,5 +6,5 @@
 - **Fix:** The call lists one snapshot, and computes the index entries of a member that has changed since, to test it against the query
   ([design](../work-bounded-by-bytes.md#deleteall)). The second pass is gone.
 - **Cost:** The call holds its snapshot until it has listed all matches, and so can appear in the log of slow transactions.
-- **Tests:** `BulkDeleteTest.endsBesideAFasterWriter` fails on 0a9530cc. `keepsMembersThatStopMatchingAfterTheyWereListed` and `continuesInALaterSnapshotIfItsFirstHasExpired` cover the
+- **Tests:** `BulkDeleteTest.endsBesideAFasterWriter` fails on 0a9530cc. `keepsMembersThatStopMatchingAfterTheyWereListed` and `listingContinuesAfterAnOutageOrAnExpiry` cover the
   new paths, and `QueryModelTest` compares the test of a member with the model for every generated query.

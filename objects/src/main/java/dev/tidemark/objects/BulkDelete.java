@@ -17,18 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class BulkDelete<T, K> {
   private static final String LABEL = "deleteAll";
 
-  /** Members that matched at {@code snapshotTid}. */
-  private record Chunk(long snapshotTid, long[] oids) {}
+  /** Members that matched at {@code snapshotTid}, in the history of that cache generation. */
+  private record Chunk(long generation, long snapshotTid, long[] oids) {}
 
   private final ObjectDatabase database;
   private final IndexQuery<T, K, ?> query;
   private final JobOutcome outcome = new JobOutcome(LABEL, "Call it again to delete the rest");
 
-  // One thread at a time uses these three.
+  // One thread at a time uses these four.
   private @Nullable ObjectSnapshot listedSnapshot;
   private @Nullable IndexEntry<T, K> lastEntry;
+  private boolean hasListedAll;
 
-  /** Set once the first snapshot has expired. The members from this OID on are newer than that. */
+  /** Set once the first snapshot has ended. The members from this OID on are newer than that. */
   private long endOid = Long.MAX_VALUE;
 
   BulkDelete(ObjectDatabase database, IndexQuery<T, K, ?> query) {
@@ -44,46 +45,52 @@ final class BulkDelete<T, K> {
   private long deleteChunks(BatchWorkers workers, @Nullable Consumer<JobProgress> listener) {
     // Only this thread can refuse a call inside a transaction, and must do so before any commit.
     database.execute(query::copyToSnapshot);
-    listedSnapshot = beginListing();
+    database.getClient().beginLatest().close();
+    ProgressReporter progress =
+        new ProgressReporter(
+            listener,
+            () -> database.read(snapshot -> query.copyToSnapshot(snapshot).countEntries()));
     try {
-      ProgressReporter progress =
-          new ProgressReporter(
-              listener,
-              () -> database.read(snapshot -> query.copyToSnapshot(snapshot).countEntries()));
-      workers.<Chunk>processBatches(this::listNextChunk, chunk -> deleteChunk(chunk, progress));
-      return progress.reportEnd();
+      workers.<Chunk>processBatches(
+          () -> hasListedAll ? null : listNextChunk(), chunk -> deleteChunk(chunk, progress));
     } finally {
-      endListing();
+      closeSnapshot();
     }
+    return progress.reportEnd();
   }
 
-  private ObjectSnapshot beginListing() {
-    try (ObjectSnapshot latest = database.beginLatest()) {
-      latest.unwrap().setCacheAdmission(false);
-      return latest.beginSeparateSnapshot();
-    }
+  /** {@code read} repeats it after an outage, and after the listed snapshot has expired. */
+  private Chunk listNextChunk() {
+    return database.read(
+        current -> {
+          if (listedSnapshot == null || listedSnapshot.generation != current.generation) {
+            listedSnapshot = beginListing(current);
+          }
+          try {
+            return listChunk(listedSnapshot);
+          } catch (SnapshotTooOldException expiry) {
+            closeSnapshot();
+            throw expiry;
+          }
+        });
   }
 
-  private void endListing() {
+  /** Starts at the first entry again, since what it has deleted is absent from a later snapshot. */
+  private ObjectSnapshot beginListing(ObjectSnapshot current) {
+    closeSnapshot();
+    if (lastEntry != null) {
+      endOid = Math.min(endOid, database.getClient().claimOids(0));
+      lastEntry = null;
+    }
+    current.unwrap().setCacheAdmission(false);
+    return current.beginSeparateSnapshot();
+  }
+
+  private void closeSnapshot() {
     if (listedSnapshot != null) {
       listedSnapshot.close();
       listedSnapshot = null;
     }
-  }
-
-  private @Nullable Chunk listNextChunk() {
-    while (listedSnapshot != null) {
-      try {
-        return listChunk(listedSnapshot);
-      } catch (SnapshotTooOldException _) {
-        // What it has deleted is absent from a later snapshot.
-        endListing();
-        endOid = Math.min(endOid, database.getClient().claimOids(0));
-        listedSnapshot = beginListing();
-        lastEntry = null;
-      }
-    }
-    return null;
   }
 
   private Chunk listChunk(ObjectSnapshot snapshot) {
@@ -91,11 +98,13 @@ final class BulkDelete<T, K> {
     List<IndexEntry<T, K>> entries =
         (lastEntry == null ? page : page.after(lastEntry)).listEntries();
     if (entries.size() < MemberBatch.MAX_MEMBER_COUNT) {
-      endListing();
+      hasListedAll = true;
+      closeSnapshot();
     } else {
       lastEntry = entries.getLast();
     }
     return new Chunk(
+        snapshot.generation,
         snapshot.getSnapshotTid(),
         entries.stream()
             .mapToLong(entry -> query.readOid(entry.stored))
@@ -109,17 +118,17 @@ final class BulkDelete<T, K> {
       long[] oids = Arrays.copyOfRange(chunk.oids(), next, chunk.oids().length);
       MemberBatch batch =
           outcome.commitBatch(
-              () ->
-                  database.run(transaction -> deletePrefix(transaction, oids, chunk.snapshotTid())),
+              () -> database.run(transaction -> deletePrefix(transaction, oids, chunk)),
               MemberBatch::changedCount);
       next += batch.visitedCount();
       progress.addBatch(batch.changedCount(), batch.changedCount());
     }
   }
 
-  private MemberBatch deletePrefix(ObjectTransaction transaction, long[] oids, long listedTid) {
+  private MemberBatch deletePrefix(ObjectTransaction transaction, long[] oids, Chunk chunk) {
     MemberBatch.prepareTransaction(transaction, LABEL);
     IndexQuery<T, K, ?> current = query.copyToSnapshot(transaction);
+    long listedTid = transaction.generation == chunk.generation() ? chunk.snapshotTid() : -1;
     return MemberBatch.writePrefix(
         transaction,
         oids,

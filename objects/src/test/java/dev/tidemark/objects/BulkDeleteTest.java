@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.internal.InternalReadTransaction;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -67,7 +69,10 @@ final class BulkDeleteTest {
 
     deleteWithWriter(
         tx -> {
-          assertThat(writeCount.incrementAndGet()).isLessThan(20);
+          if (posts.select(tx, BY_SCORE).equalTo(0).countEntries() > 0) {
+            return; // What is added before the call has listed its snapshot is its own work.
+          }
+          assertThat(writeCount.incrementAndGet()).isLessThan(10);
           for (int count = 0; count < 2 * MemberBatch.MAX_MEMBER_COUNT; count++) {
             posts.insert(tx, new Post(insertedScore));
           }
@@ -100,8 +105,9 @@ final class BulkDeleteTest {
     assertThat(listScores()).hasSize(movedCount).containsOnly(-1);
   }
 
-  @Test
-  void continuesInALaterSnapshotIfItsFirstHasExpired() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingContinuesAfterAnOutageOrAnExpiry(boolean isExpiry) {
     posts.insertAll(IntStream.range(0, POST_COUNT).mapToObj(Post::new));
     TidemarkClient client = SERVER.connectClient();
     AtomicInteger listingCount = new AtomicInteger();
@@ -112,7 +118,7 @@ final class BulkDeleteTest {
                 (_, method, arguments) -> {
                   Object result = method.invoke(client, arguments);
                   return method.getName().equals("beginAt") && listingCount.incrementAndGet() == 1
-                      ? expireAfterFirstDeletion((InternalReadTransaction) result)
+                      ? failAfterFirstDeletion((InternalReadTransaction) result, isExpiry)
                       : result;
                 }),
             Post.class);
@@ -121,16 +127,22 @@ final class BulkDeleteTest {
 
     assertThat(new BulkDelete<>(hooked, query).deleteMembers(new BatchWorkers(1), null))
         .isEqualTo(POST_COUNT);
-    assertThat(listingCount).hasValue(2);
+    assertThat(listingCount).hasValue(isExpiry ? 2 : 1);
     assertThat(listScores()).isEmpty();
   }
 
-  private InternalReadTransaction expireAfterFirstDeletion(InternalReadTransaction snapshot) {
+  private InternalReadTransaction failAfterFirstDeletion(
+      InternalReadTransaction snapshot, boolean isExpiry) {
+    AtomicBoolean hasFailed = new AtomicBoolean();
     return createProxy(
         InternalReadTransaction.class,
         (_, method, arguments) -> {
-          if (method.getName().equals("findCachedStartTid") && listScores().size() < POST_COUNT) {
-            throw new SnapshotTooOldException("The snapshot has expired");
+          if (method.getName().equals("findCachedStartTid")
+              && listScores().size() < POST_COUNT
+              && !hasFailed.getAndSet(true)) {
+            throw isExpiry
+                ? new SnapshotTooOldException("The snapshot has expired")
+                : new UnavailableException("No server answered");
           }
           return method.invoke(snapshot, arguments);
         });
