@@ -24,7 +24,7 @@ A server needs 3.1 ms for each of its first 200 handshakes and 1.5 ms later, or 
 | Recognize members by their IP address | Not built: it fails behind address translation, and on loopback everyone is a member |
 | **Servers and administrators offer an application protocol, and go first** | Kept. The claim is unverified, so whoever can reach the port can flood the queue, as they could flood the event loops before |
 | Throttle handshakes while there is no quorum | Not built: on their own pool they delay nobody, and they warm the JIT compiler |
-| **No probe for a late pong in the 10 s after an outage** | Kept. A server that is paused in that time costs 1.1 s instead of 0.6 |
+| No probe for a late pong in the 10 s after an outage | [Undone](bugs/bug-1261-overload-rules-keep-slow-servers.md): a server that was paused in that time cost 1.1 s instead of 0.6 |
 | **Load Netty's libraries and Jackson beside the start** | Kept. From the launch until the port listens: 1.34 to 1.65 s before, 1.14 to 1.46 s after, in eight alternating starts each on a busy host |
 | **Measure no round trips after an outage** | Kept. The probes were the likely source of about 2,400 extra connections during the backlog |
 | **Hold the hellos for a starting server's first quorum** | Kept, for its first 10 s. It was first rejected on paper, because clients would gather, and then gave most of the gain. See below |

@@ -61,14 +61,6 @@ public interface LogListener {
     return true;
   }
 
-  /**
-   * Returns the total bytes that this server has sent to its clients. They share its link with the
-   * log, so they can delay the log's messages without any fault. Must not block.
-   */
-  default long getClientSentBytes() {
-    return 0;
-  }
-
   /** Returns the free disk space that the entries for a lagging member must leave untouched. */
   default long getProtectedFreeBytes() {
     return 0;

@@ -34,6 +34,7 @@ public final class Link {
   private final Session session;
   private final Connection connection;
   private long lastRequestId;
+  private long lastFinishRequestId;
 
   /** The lowest ID among the requests that got a part of a bulk reply since the last tick. */
   private long minProgressRequestId = Long.MAX_VALUE;
@@ -62,6 +63,9 @@ public final class Link {
   /** Sends a request and returns its ID. */
   public long sendRequest(Message message, ReplyHandler handler) {
     requests.put(++lastRequestId, handler);
+    if (message instanceof Message.Finish) {
+      lastFinishRequestId = lastRequestId;
+    }
     connection.send(lastRequestId, message);
     flushNeeded = true;
     return lastRequestId;
@@ -85,6 +89,18 @@ public final class Link {
   /** Returns whether closing the connection now would interrupt nothing. */
   boolean isIdle() {
     return requests.isEmpty() && grantedVotes.isEmpty();
+  }
+
+  /**
+   * Returns whether the requests up to {@code requestId} have ended, and closing the connection now
+   * would lose neither a granted vote nor a part of a transfer.
+   */
+  boolean hasOnlyRestartableRequestsAfter(long requestId) {
+    return (requests.isEmpty()
+            || requests.firstLongKey() > Math.max(requestId, lastFinishRequestId))
+        && grantedVotes.isEmpty()
+        && !receivingReply
+        && connection.getUnsentBytes() == 0;
   }
 
   boolean hasRequestInFlight() {

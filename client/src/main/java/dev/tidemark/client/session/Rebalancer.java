@@ -36,6 +36,9 @@ final class Rebalancer {
   /** How long a client of a degraded server waits for an idle moment. */
   private static final long DEGRADED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** How long a move to a preferred server waits for an idle moment. */
+  private static final long IDLE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A server's health checks time only its writes, so the client notices slow reads itself. */
   private static final long MAX_READ_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -145,12 +148,7 @@ final class Rebalancer {
     scheduleRound(EARLY_ROUND_NANOS, () -> {});
   }
 
-  /**
-   * After an outage every server is late with its backlog, and probes would compete with the
-   * handshakes of the clients that have no server yet. The silence timeout still applies.
-   */
   void recordEndOfOutage() {
-    nextFailoverNanos = session.getNanos() + MIN_FAILOVER_INTERVAL_NANOS;
     // Most clients are on the server that returned first. Round trips would measure its backlog.
     if (intervalNanos > 0) {
       session.schedule(drawDelayNanos(EARLY_ROUND_NANOS), this::probePreferredServer);
@@ -207,7 +205,7 @@ final class Rebalancer {
       }
     } else if ((probe == null || probe.hasFailed() || !(probe.failover || probe.welcomed))
         && (urgent || session.getNanos() - nextFailoverNanos >= 0)) {
-      startAttempt(servers.findAlternative(link.address, failoverAttemptCount++), true);
+      startAttempt(link, servers.findAlternative(link.address, failoverAttemptCount++), true);
     }
   }
 
@@ -236,7 +234,16 @@ final class Rebalancer {
           ? probe.address
           : null;
     }
-    return !probe.failover && link.isIdle() ? probe.address : null;
+    return !probe.failover && (link.isIdle() || allowsBusyMove(link, probe)) ? probe.address : null;
+  }
+
+  /**
+   * The clients of an overloaded server are never idle, and would stay there. So a move may restart
+   * recent requests, but none that is as old as the attempt.
+   */
+  private boolean allowsBusyMove(Link link, Probe attempt) {
+    return session.getNanos() - attempt.startNanos >= IDLE_WAIT_NANOS
+        && link.hasOnlyRestartableRequestsAfter(attempt.lastEarlierRequestId);
   }
 
   /** Ends the current attempt, if there is one. */
@@ -307,16 +314,16 @@ final class Rebalancer {
     Link link = session.getServingLink();
     // The preferred server may be the one with slow reads, which the client could not leave yet.
     if (link != null && probe == null && allowsReadFailover()) {
-      startAttempt(servers.findPreferred(link.address), false);
+      startAttempt(link, servers.findPreferred(link.address), false);
     }
   }
 
-  private void startAttempt(@Nullable String address, boolean failover) {
+  private void startAttempt(Link link, @Nullable String address, boolean failover) {
     if (address == null) {
       return;
     }
     cancelAttempt();
-    Probe started = new Probe(address, failover);
+    Probe started = new Probe(address, failover, link.getLastRequestId());
     probe = started;
     started.connection.send(0, new Hello(session.options.name(), null));
     started.connection.flush();
@@ -332,6 +339,7 @@ final class Rebalancer {
   private final class Probe implements ConnectionHandler {
     final String address;
     final boolean failover;
+    final long lastEarlierRequestId;
     final Connection connection;
     final long startNanos = session.getNanos();
     boolean welcomed;
@@ -339,9 +347,10 @@ final class Rebalancer {
     boolean failed;
     boolean responded;
 
-    Probe(String address, boolean failover) {
+    Probe(String address, boolean failover, long lastEarlierRequestId) {
       this.address = address;
       this.failover = failover;
+      this.lastEarlierRequestId = lastEarlierRequestId;
       connection = connector.connect(address, session.scheduler, this);
     }
 

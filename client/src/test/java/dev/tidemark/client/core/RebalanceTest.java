@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The moves of a serving client to a preferred, a nearer or a responsive server. */
 class RebalanceTest extends ScriptedSession {
@@ -125,23 +127,17 @@ class RebalanceTest extends ScriptedSession {
   }
 
   @Test
-  void lateServerCausesNoProbeRightAfterAnOutage() {
+  void pausedServerCausesAProbeRightAfterAnOutage() {
     assertThat(findProbe(Duration.ofSeconds(2))).isNull();
     reconnect();
     reconnectAfterOutage();
     assertThat(findProbe(Duration.ofSeconds(2))).isNull();
-    ScriptedConnection late = server;
+    ScriptedConnection paused = server;
 
-    var load = begin().load(X);
-    scheduler.advance(Duration.ofMillis(900));
-    assertThat(server).as("the latest connection").isSameAs(late);
-    replyOpen(late.expect(Load.class), X, 5);
-    assertLoaded(load, X, 5);
+    var _ = begin().load(X);
+    scheduler.advance(Duration.ofMillis(500));
 
-    assertThat(findProbe(Duration.ofSeconds(8))).isNull();
-    var _ = begin().load(Y);
-    scheduler.advance(Duration.ofMillis(900));
-    assertThat(server).as("the probe").isNotSameAs(late);
+    assertThat(server).as("the probe").isNotSameAs(paused);
   }
 
   @Test
@@ -312,6 +308,78 @@ class RebalanceTest extends ScriptedSession {
 
     assertLoaded(load, X, 5);
     assertThat(fallback.isClosed()).isTrue();
+  }
+
+  @Test
+  void clientThatIsNeverIdleReturnsToItsPreferredServer() {
+    String preferredAddress = server.getRemoteAddress();
+    reconnect();
+    ScriptedConnection fallback = server;
+    ScriptedConnection probe = awaitProbe();
+    var _ = begin().load(X);
+    Request<Load> request = fallback.expect(Load.class);
+    welcomeProbe(probe, IDENTITY);
+
+    overlapLoads(fallback, request);
+
+    assertThat(fallback.isClosed()).isTrue();
+    assertThat(server.getRemoteAddress()).isEqualTo(preferredAddress);
+  }
+
+  @Test
+  void busyClientKeepsARequestThatIsOlderThanTheProbe() {
+    assertThat(findProbe(Duration.ofSeconds(2))).isNull();
+    reconnect();
+    ScriptedConnection fallback = server;
+    WritableSnapshot transaction = begin();
+    transaction.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
+    var _ = transaction.commit();
+    fallback.expect(Vote.class);
+    welcomeProbe(awaitProbe(), IDENTITY);
+    var _ = begin().load(Y);
+
+    overlapLoads(fallback, fallback.expectAfter(Message.RenewVote.class, Load.class));
+
+    assertThat(fallback.isClosed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyClientKeepsAGrantedVoteUntilItIsSaved(boolean isFinishing) {
+    reconnect();
+    ScriptedConnection fallback = server;
+    ScriptedConnection probe = awaitProbe();
+    WritableSnapshot transaction = begin();
+    transaction.write(X, WritableSnapshot.AS_READ, encodeVersion(X, 20));
+    var _ = transaction.vote();
+    fallback.reply(fallback.expect(Vote.class), new Voted(60_000));
+    welcomeProbe(probe, IDENTITY);
+    if (isFinishing) {
+      var _ = transaction.finishIfHeld();
+      fallback.expect(Finish.class);
+    }
+    var _ = begin().load(Y);
+
+    overlapLoads(fallback, fallback.expect(Load.class));
+
+    assertThat(fallback.isClosed()).isFalse();
+  }
+
+  /** Starts each load before the previous one is answered, for 1.5 s or until the client moves. */
+  private void overlapLoads(ScriptedConnection connection, Request<Load> firstRequest) {
+    Request<Load> request = firstRequest;
+    for (int index = 1; index <= 30 && !connection.isClosed(); index++) {
+      var _ = begin().load(Y + index);
+      scheduler.runDueTasks();
+      if (connection.isClosed()) {
+        return;
+      }
+      Request<Load> next = connection.expectAfter(Message.RenewVote.class, Load.class);
+      replyOpen(request, request.message().oids()[0], 5);
+      request = next;
+      connection.answerLastPing();
+      scheduler.advance(Duration.ofMillis(50));
+    }
   }
 
   @Test

@@ -179,11 +179,6 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     return host.getAvailableBytes() > 0;
   }
 
-  @Override
-  public long getClientSentBytes() {
-    return replica.getCore().getCounters().clientSentBytes.sum();
-  }
-
   /** With less, history would be shortened, and then commits refused. */
   @Override
   public long getProtectedFreeBytes() {

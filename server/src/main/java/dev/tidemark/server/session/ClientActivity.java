@@ -17,7 +17,6 @@ final class ClientActivity {
   long conflictCount;
   private Totals older;
   private Totals newer;
-  private long takenSentBytes;
 
   ClientActivity(Connection connection) {
     this.connection = connection;
@@ -30,13 +29,6 @@ final class ClientActivity {
       older = newer;
       newer = getTotals(nowNanos);
     }
-  }
-
-  /** Returns the bytes that were sent to the client since the last call. */
-  long takeSentBytes() {
-    long previousBytes = takenSentBytes;
-    takenSentBytes = connection.getSentBytes();
-    return takenSentBytes - previousBytes;
   }
 
   ClientRates computeRates(long nowNanos) {

@@ -190,10 +190,7 @@ public final class SessionGroup {
     awaitingBarrier.forEach(client -> client.sendKeepAliveIfWaiting(TICK_NANOS / 2));
     clients.forEach(ClientSession::sendProgressIfReading);
     long nowNanos = scheduler.getNanos();
-    for (ClientSession client : clients) {
-      client.activity.sampleIfDue(nowNanos);
-      context.counters().clientSentBytes.add(client.activity.takeSentBytes());
-    }
+    clients.forEach(client -> client.activity.sampleIfDue(nowNanos));
     pinnedTid =
         clients.stream().mapToLong(ClientSession::getPinnedTid).min().orElse(Long.MAX_VALUE);
     neededTid =

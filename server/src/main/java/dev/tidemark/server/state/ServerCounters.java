@@ -19,10 +19,6 @@ public final class ServerCounters {
   public final LongAdder pushedVersions = new LongAdder();
   public final LongAdder pushedBytes = new LongAdder();
   public final LongAdder droppedPushes = new LongAdder();
-
-  /** As of the last tick of each group of sessions. */
-  public final LongAdder clientSentBytes = new LongAdder();
-
   public final LatencyRecorder loadLatency = new LatencyRecorder();
   public final LatencyRecorder commitLatency = new LatencyRecorder();
   public final AdmissionStatistics admission = new AdmissionStatistics();
