@@ -16,9 +16,9 @@ average of 30 to 100 on 32 cores, and the capacity of those CPUs varied twofold 
 
 | Rule | What overload did to it | Now |
 |---|---|---|
-| A follower that is late while a majority is not is degraded | The commit index follows the faster follower, so behind a saturated link the slower one is always late. The reference only had to stay below the same threshold, and was timed only with under 16 KiB in flight, which never happens under load | The majority must be prompt: all its messages and its apply within 80 ms. A slow disk counts regardless |
-| A leader with late links hands over on trial | Filling the clients' caches was enough | Lateness does not count while it sends its clients 2 MiB a second. Packet loss still does |
-| A leader with an overdue entry hands over at once | No limit on suspects applied, so the role rotated: 16 times in 20 s in the test | On trial, unless apply has stopped or lags by a lease |
+| A follower that is late while a majority is not is degraded | The commit index follows the faster follower, so behind a saturated link the slower one is always late. The reference only had to stay below the same threshold, and was timed only with under 16 KiB in flight, which never happens under load | All messages are timed. A late link does not count while every majority has one that is 160 ms late, and at least a quarter as late |
+| A leader with late links hands over on trial | Filling the clients' caches was enough | Unchanged. An exception for a leader that sends 2 MiB a second [covered real faults](bugs/bug-1261-overload-rules-keep-slow-servers.md) |
+| A leader with an overdue entry hands over at once | No limit on suspects applied, so the role rotated: 16 times in 20 s in the test | It skips the voters that were degraded during this lag, unless apply has stopped or lags by a lease |
 | A client returns to its preferred server once a minute | 63, 16 and 11 clients after an overload, and 50, 23 and 17 half a minute later | Every 4 s, doubled with each recent departure |
 | A server whose round trip is long twice ranks as far | Found on the way (bug 1130): measured during a cache fill, two servers looked far, and the third got 72 of 90 clients for a minute | Far servers are measured again after 2, 3, 4.5 s and so on |
 
@@ -31,7 +31,7 @@ The handover for "its disk is too slow" in the time table is unchanged. Its rule
 
 ## Refusing in the client
 
-[Operations](../docs/operations.md#overloaded-clients) has the rules. A constant number of threads, a burst and an outage all make long queues, and none may be refused. What distinguishes
+This section and the measurements after it describe the first design, which [broke a promise](bugs/bug-1260-overloaded-client-refuses-reads.md). Its detection of overload remains. A constant number of threads, a burst and an outage all make long queues, and none may be refused. What distinguishes
 overload is a queue that keeps growing while it is served.
 
 | Try | Result |
@@ -92,12 +92,34 @@ Links of 200 Mbit/s, with a queue of 1 s. The peak is at 0.4x, with 420 to 540 c
 | With two queues | 297 to 536 | 2,030 | 55 | 0; 0 | 7.3 s |
 | 71a1b0fd | 273 to 573, with a mean of 404 | 1,320 | 61 | 0; 1 | 7.2 s |
 
+## Delaying instead of refusing
+
+[Operations](../docs/operations.md#overloaded-clients) has the rules. No read may be refused, and a transaction is known to be a writer of normal priority only at its vote.
+
+| Option | Result |
+|---|---|
+| Refuse at the vote | Not built. The reads and the body are spent by then, and under an overload of reads no writer would pass |
+| Every waiter checks the queue once a second | That is 45,000 wake-ups a second, and the queue for the CPUs often had 2,000 threads. Now the ends of transactions admit them, and one thread polls |
+| Admit all waiters when the queue has not fallen for a second | At the onset that admitted 37,000 at once. Now it takes an outage; otherwise the admissions double |
+| Writers wait at their first miss | Their snapshots would be seconds old. They wait before the snapshot. The runs with either rule could not be told apart |
+| **Wait in arrival order, at the same limits** | Chosen |
+
+The command above with `--duration 40` or 35, one run each, on six CPUs of a host with a load average of 60 to 70. The generator starts no transaction while 50,000 run.
+
+| Code | Peak, commits a second | Commits a second in the last 20 s | Render p99 then | Refused reads | Drained after |
+|---|---|---|---|---|---|
+| Release 0.4 | 2,716 | 290 to 980 | 13 to 20 s | None | 6.8 s |
+| Refusing (bc565ad8) | 3,140 | 3,560 to 4,700 | 0.3 s | The excess | 1.1 s |
+| Delaying | 2,324 | 2,470 to 2,980 | 5 to 8 s | None | 9.4 s |
+
+**So the goodput still does not decay, but the gain in latency and in recovery is lost.** A backlog that may not be refused must be served: 50,000 transactions take 5 s at 10,000 a second.
+
 ## What stands in the way
 
 - **Replication has no priority on the primary's link.** Its two connections share it equally with the clients'. In the 3 s before the limit starts, a long queue in the link stalls the standbys' leases,
   and their clients move. Afterwards, clients whose own backlog is small or constant keep a queue there, so edits took 1 to 4 s, and one standby had almost no clients until the overload ended. Pacing the primary's replies by the delay of its log messages would address both.
-- A new thread for each request, bounded by a semaphore, can be refused if the callers join one queue gradually. Until they all wait, that looks like overload (by reasoning; not run).
+- A new thread for each request, bounded by a semaphore, can be delayed if the callers join one queue gradually. Until they all wait, that looks like overload (by reasoning; not run).
 - The first 3 s of an overload build a backlog, and goodput dips for about 5 s while it drains.
 - Beside four batch jobs, with 256 MiB of heap and 0.3x on six CPUs, 0.66% of the fleet's transactions failed (bug 984). All were updates of the hot node, which the primary shed.
   Probably the jobs lengthen each of its serial commits until 50 a second no longer fit.
-- Under a shortage of CPUs, a refused transaction still costs its thread and an exception.
+- The waiters have no bound but the application's own.

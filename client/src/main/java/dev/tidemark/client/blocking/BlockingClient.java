@@ -21,7 +21,9 @@ import dev.tidemark.client.core.OidClaim;
 import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
+import dev.tidemark.client.internal.CallerProgress;
 import dev.tidemark.client.internal.InternalTransaction;
+import dev.tidemark.client.session.OverloadLimiter;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.CommitId;
@@ -65,9 +67,20 @@ public final class BlockingClient implements TidemarkClient {
   private final Runnable releaseResources;
   private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final Supplier<@Nullable OverloadLimiter> cpuLimiterLookup;
 
   public BlockingClient(
       ClientCore core, Options options, Listeners listeners, Runnable releaseResources) {
+    this(core, options, listeners, releaseResources, VirtualThreadQueue::findLimiter);
+  }
+
+  BlockingClient(
+      ClientCore core,
+      Options options,
+      Listeners listeners,
+      Runnable releaseResources,
+      Supplier<@Nullable OverloadLimiter> cpuLimiterLookup) {
+    this.cpuLimiterLookup = cpuLimiterLookup;
     this.core = core;
     this.options = options;
     this.listeners = listeners;
@@ -86,18 +99,25 @@ public final class BlockingClient implements TidemarkClient {
   @Override
   public Transaction beginLatest() {
     return beginPlainAttempt(
-        () -> openTransaction(core.chooseLatestSnapshot(), BlockingClient::measureWait));
+        () -> openTransaction(core::chooseLatestSnapshot, BlockingClient::measureWait));
   }
 
   @Override
   public Transaction beginAtLeast(long tid) {
     return beginPlainAttempt(
-        () -> openTransaction(core.chooseSnapshotAtLeast(tid), BlockingClient::measureWait));
+        () -> openTransaction(() -> core.chooseSnapshotAtLeast(tid), BlockingClient::measureWait));
   }
 
   @Override
   public BlockingReadTransaction beginRead() {
-    return openSnapshot(core.chooseSnapshot());
+    OverloadLimiter cpuLimiter = cpuLimiterLookup.get();
+    long waitNanos = TransactionAdmission.admitBegin(core, cpuLimiter, true);
+    CompletableFuture<SnapshotPoint> point = core.chooseSnapshot();
+    waitNanos += measureLeaseWait(point);
+    Snapshot snapshot = core.openSnapshot(Futures.await(point));
+    BlockingReadTransaction transaction = new BlockingReadTransaction(core, snapshot, monitor);
+    transaction.requireAdmission(cpuLimiter);
+    return addSnapshotWait(transaction, snapshot, waitNanos);
   }
 
   @Override
@@ -330,32 +350,30 @@ public final class BlockingClient implements TidemarkClient {
 
   /** Its vote still ends a retry sequence, or consumes the reservation of one. */
   private BlockingTransaction beginAfterReservation() {
+    // Other writers wait for it, also if this is not the thread that reserved.
+    CallerProgress.HAS_RESERVED.markReached();
     BlockingTransaction transaction = beginAtWatermark();
     transaction.plainAttempt = new PlainAttempt(retryDetector);
     return transaction;
   }
 
   private BlockingTransaction beginAtWatermark() {
-    return openTransaction(core.chooseSnapshot(), this::measureLeaseWait);
+    return openTransaction(core::chooseSnapshot, this::measureLeaseWait);
   }
 
   private BlockingTransaction openTransaction(
-      CompletableFuture<SnapshotPoint> point,
+      Supplier<CompletableFuture<SnapshotPoint>> snapshotChoice,
       ToLongFunction<CompletableFuture<SnapshotPoint>> waitTimer) {
-    long waitNanos = waitTimer.applyAsLong(point);
+    // A snapshot from before the wait would conflict.
+    OverloadLimiter cpuLimiter = cpuLimiterLookup.get();
+    long waitNanos = TransactionAdmission.admitBegin(core, cpuLimiter, false);
+    CompletableFuture<SnapshotPoint> point = snapshotChoice.get();
+    waitNanos += waitTimer.applyAsLong(point);
     WritableSnapshot snapshot = core.openTransaction(Futures.await(point));
     snapshot.setSerializable(options.isolation() == Isolation.SERIALIZABLE);
     snapshot.setBatch(options.priority() == Priority.BATCH);
     BlockingTransaction transaction = new BlockingTransaction(core, snapshot, monitor);
-    transaction.requireAdmission(VirtualThreadQueue.findLimiter(), options.priority());
-    return addSnapshotWait(transaction, snapshot, waitNanos);
-  }
-
-  private BlockingReadTransaction openSnapshot(CompletableFuture<SnapshotPoint> point) {
-    long waitNanos = measureLeaseWait(point);
-    Snapshot snapshot = core.openSnapshot(Futures.await(point));
-    BlockingReadTransaction transaction = new BlockingReadTransaction(core, snapshot, monitor);
-    transaction.requireAdmission(VirtualThreadQueue.findLimiter(), options.priority());
+    transaction.requireAdmission(cpuLimiter);
     return addSnapshotWait(transaction, snapshot, waitNanos);
   }
 

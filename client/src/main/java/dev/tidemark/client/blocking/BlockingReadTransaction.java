@@ -7,7 +7,6 @@ import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
 import dev.tidemark.client.ObjectReader;
 import dev.tidemark.client.ObjectVersion;
-import dev.tidemark.client.Priority;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.TransactionStatistics;
 import dev.tidemark.client.WaitListener;
@@ -68,21 +67,18 @@ class BlockingReadTransaction implements InternalReadTransaction {
     }
   }
 
-  /** Lets an overloaded client refuse this transaction. */
-  final void requireAdmission(@Nullable OverloadLimiter cpuLimiter, Priority priority) {
+  /** Lets an overloaded client delay the first miss of this transaction. */
+  final void requireAdmission(@Nullable OverloadLimiter cpuLimiter) {
     admission = new TransactionAdmission(this, snapshot, cpuLimiter);
     snapshot.setReadGate(admission);
-    setAdmissionPriority(priority);
   }
 
-  final void setAdmissionPriority(Priority priority) {
+  /** Adds the counters of the {@code earlier} attempts, which ended at {@code failureNanos}. */
+  final void addEarlierAttempt(Snapshot earlier, long failureNanos) {
+    snapshot.counters.addEarlierAttempt(earlier.counters, failureNanos);
     if (admission != null) {
-      admission.setBatch(priority == Priority.BATCH);
+      admission.excludeEarlierWork();
     }
-  }
-
-  boolean holdsReservation() {
-    return false;
   }
 
   /** Leaves the log to the caller, which learns the snapshot. */

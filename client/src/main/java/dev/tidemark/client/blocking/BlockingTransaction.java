@@ -248,7 +248,6 @@ public final class BlockingTransaction extends BlockingReadTransaction
   public Transaction setPriority(Priority priority) {
     try (var _ = enterCall()) {
       snapshot.setBatch(priority == Priority.BATCH);
-      setAdmissionPriority(priority);
       return this;
     }
   }
@@ -370,11 +369,6 @@ public final class BlockingTransaction extends BlockingReadTransaction
   public void close() {
     super.close();
     endImplicitReservation(false);
-  }
-
-  @Override
-  boolean holdsReservation() {
-    return snapshot.hasReservation() || (plainAttempt != null && plainAttempt.hasReservation());
   }
 
   private void endImplicitReservation(boolean consumed) {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>The application may still give up, so either reservation lasts only about twice as long as the
- * last attempt needed. The wait for its grant has the same limit.
+ * last attempt needed. The wait for its grant has the same limit at first. A sequence that goes on
+ * after such a timeout waits longer each time, or it would never pass a long queue.
  */
 final class PlainAttempt {
   static final long NO_THREAD = 0;
@@ -47,6 +48,9 @@ final class PlainAttempt {
 
   /** Nothing ends such a reservation early if the application gives up. */
   private static final long MAX_UNOWNED_HOLD_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final int WAIT_GROWTH_FACTOR = 8;
+  private static final long MAX_WAIT_NANOS = Limits.MAX_RESERVATION_DURATION.toNanos();
 
   private final RetryDetector detector;
   private long threadId = NO_THREAD;
@@ -109,10 +113,6 @@ final class PlainAttempt {
       }
       throw e;
     }
-  }
-
-  boolean hasReservation() {
-    return reservation != null;
   }
 
   /** See {@code InternalTransaction.markAsRemoteAttempt}. */
@@ -205,6 +205,7 @@ final class PlainAttempt {
 
   private void planReservation(
       RetrySequence previous, RetrySequence next, WritableSnapshot snapshot) {
+    next.expiredWaitNanos = previous.expiredWaitNanos;
     long nowNanos = snapshot.getNanos();
     // The start of a remote attempt is unknown, so its backoff counts as a part of it.
     long startNanos = isRemote ? previous.conflictNanos : snapshot.counters.getStartNanos();
@@ -235,11 +236,18 @@ final class PlainAttempt {
    * reservation.
    */
   private static @Nullable BlockingReservation tryReserve(RetrySequence sequence) {
+    long timeoutNanos =
+        Math.max(
+            sequence.maxHoldNanos,
+            Math.min(WAIT_GROWTH_FACTOR * sequence.expiredWaitNanos, MAX_WAIT_NANOS));
     try {
-      BlockingReservation granted = new BlockingReservation(sequence.plan, sequence.maxHoldNanos);
+      BlockingReservation granted = new BlockingReservation(sequence.plan, timeoutNanos);
       granted.releaseAfter(sequence.maxHoldNanos, () -> true);
       return granted;
-    } catch (TidemarkException | CancellationException _) {
+    } catch (CancellationException _) {
+      sequence.expiredWaitNanos = timeoutNanos;
+      return null;
+    } catch (TidemarkException _) {
       return null;
     }
   }

@@ -38,8 +38,11 @@ final class RetrySequence {
   /** The call stacks of its thread's {@code begin} calls since the conflict, for that thread. */
   final LongSet laterCallSiteHashes = new LongOpenHashSet(0);
 
-  /** How long a reservation for the next attempt may wait and may last, or 0 if there is none. */
+  /** How long a reservation for the next attempt may last, or 0 if there is none. */
   long maxHoldNanos;
+
+  /** The timeout of the last request that was not granted in time, or 0. */
+  long expiredWaitNanos;
 
   /** The call stack from which a {@code begin} reserves, or {@link PlainAttempt#NO_CALL_SITE}. */
   long callSiteHash = PlainAttempt.NO_CALL_SITE;

@@ -42,6 +42,7 @@ final class TransactionRunner {
   /** The client's budget alone would let one overloaded kind of transaction retry forever. */
   private static final int MAX_OVERLOAD_RETRIES = 2;
 
+  private static final Duration OVERLOAD_RETRY_AFTER = Duration.ofMillis(250);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -182,7 +183,7 @@ final class TransactionRunner {
   private void startAttempt(BlockingReadTransaction transaction) {
     Snapshot snapshot = transaction.startAttempt();
     if (lastAttempt != null) {
-      snapshot.counters.addEarlierAttempt(lastAttempt.counters, lastFailureNanos);
+      transaction.addEarlierAttempt(lastAttempt, lastFailureNanos);
     }
     lastAttempt = snapshot;
     isBetweenAttempts = false;
@@ -200,8 +201,13 @@ final class TransactionRunner {
     WaitQueue queue = core.getReservationQueue();
     long startNanos = core.getNanos();
     // The primary sheds reservations only while many clients wait.
-    queue.limiter.admitTransaction(
-        false, !reserved.isBatch() && !CallerProgress.HAS_RESERVED.isReached(), startNanos);
+    boolean refusable = !reserved.isBatch() && !CallerProgress.HAS_RESERVED.isReached();
+    if (!queue.limiter.tryAdmitTransaction(false, refusable, startNanos)) {
+      throw new UnavailableException(
+          "The client is overloaded: for seconds, ever more transactions have waited for contended"
+              + " objects, so it refuses the excess. Nothing was saved",
+          OVERLOAD_RETRY_AFTER);
+    }
     ReservedAttempt attempt = null;
     queue.startWait(startNanos);
     try {

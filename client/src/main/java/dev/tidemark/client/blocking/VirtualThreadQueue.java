@@ -20,7 +20,6 @@ final class VirtualThreadQueue {
   /** All clients share it, as they share the CPUs. */
   private static final OverloadLimiter LIMITER =
       new OverloadLimiter(
-          "virtual threads of this JVM have waited for a CPU",
           MIN_BACKLOG_COUNT,
           Duration.ofMillis(5),
           VirtualThreadQueue::countQueuedThreads,

@@ -75,10 +75,9 @@ public final class ClientCore {
         new Session(
             options, scheduler, connector, random, cache, observer, LoadOperation::createPreload);
     retryBudget = new RetryBudget(session.counters.commits::sum, session::getNanos);
-    loadQueue = new WaitQueue("loads", Duration.ofMillis(5), session.getNanos());
+    loadQueue = new WaitQueue(Duration.ofMillis(5), session::getNanos);
     // A healthy reservation may wait for several holders.
-    reservationQueue =
-        new WaitQueue("contended objects", Duration.ofMillis(200), session.getNanos());
+    reservationQueue = new WaitQueue(Duration.ofMillis(200), session::getNanos);
     session.execute(session::start);
   }
 

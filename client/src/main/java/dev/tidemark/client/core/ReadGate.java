@@ -1,17 +1,12 @@
 package dev.tidemark.client.core;
 
-import dev.tidemark.client.UnavailableException;
-
-/** Lets an overloaded client refuse the reads of one {@link Snapshot} before they cost anything. */
+/** Lets an overloaded client delay the requests of one {@link Snapshot}, on its caller's thread. */
 public interface ReadGate {
-  /** Precedes each read, and throws {@link UnavailableException} to refuse it. */
-  void admitRead();
-
-  /** Precedes each request to the server, and throws {@link UnavailableException} to refuse it. */
+  /** Precedes each request to the server, and returns when it may be sent. */
   void admitRoundTrip();
 
-  /** Returns whether a read from the server would be refused now. */
-  boolean expectsRefusal();
+  /** Returns whether a request would be delayed now. */
+  boolean expectsDelay();
 
   /** Runs once, when the snapshot has ended, and never throws. */
   void onClosed();

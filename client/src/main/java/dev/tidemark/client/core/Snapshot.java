@@ -145,7 +145,6 @@ public sealed class Snapshot permits WritableSnapshot {
    */
   public final long findCachedStartTid(long oid) {
     Limits.checkOid(oid);
-    admitRead();
     if (!isServing()) {
       return MISS;
     }
@@ -167,7 +166,6 @@ public sealed class Snapshot permits WritableSnapshot {
   /** Pins the cached version. Returns null for a miss or an own write, and without a lease. */
   public final @Nullable PinnedVersion pinCached(long oid) {
     Limits.checkOid(oid);
-    admitRead();
     PinnedVersion pinned =
         isServing() && findOwnWrite(oid) == null ? session.cache.pin(oid, point.tid()) : null;
     if (pinned != null) {
@@ -208,7 +206,6 @@ public sealed class Snapshot permits WritableSnapshot {
 
   @SuppressWarnings("NullAway") // No element of versions is null when missCount is 0.
   private CompletableFuture<Version[]> load(long[] oids, boolean lookUp, ByteLimit limit) {
-    admitRead();
     boolean serving = isServing();
     @Nullable Version[] versions = new Version[oids.length];
     int missCount = 0;
@@ -336,12 +333,6 @@ public sealed class Snapshot permits WritableSnapshot {
     return session.submit(new FetchOperation(session, point, request, isAdmitted));
   }
 
-  private void admitRead() {
-    if (gate != null && !closed) {
-      gate.admitRead();
-    }
-  }
-
   private void startRoundTrip() {
     if (gate != null) {
       gate.admitRoundTrip();
@@ -403,7 +394,7 @@ public sealed class Snapshot permits WritableSnapshot {
 
   /** Starts to load the uncached {@code oids} into the cache. */
   public final void prefetch(long... oids) {
-    if (!isServing() || !cacheAdmission || (gate != null && gate.expectsRefusal())) {
+    if (!isServing() || !cacheAdmission || (gate != null && gate.expectsDelay())) {
       return;
     }
     long[] missingOids =

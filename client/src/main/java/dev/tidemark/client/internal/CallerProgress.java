@@ -3,13 +3,13 @@ package dev.tidemark.client.internal;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How far the transactions of the calling thread have come. An overloaded client refuses only
- * threads that have not come as far before. So it wastes no earlier work of a request, and never
- * refuses a fixed set of threads, which limits its own backlog.
+ * How far the transactions of the calling thread have come. An overloaded client limits only
+ * threads that have not come as far before. So a request that has started ends promptly, and it
+ * never delays a fixed set of threads, which limits its own backlog.
  */
 public enum CallerProgress {
   NEW,
-  HAS_READ,
+  HAS_BEGUN,
   HAS_LOADED,
   HAS_RESERVED,
 

@@ -1,20 +1,21 @@
 package dev.tidemark.client.session;
 
-import dev.tidemark.client.UnavailableException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
- * Refuses new transactions while they arrive faster than one queue is served. Otherwise the backlog
- * grows until every timeout expires, and the holder of a lock waits behind all of it
- * (journal/overload-control.md). Thread-safe.
+ * Keeps new transactions out of one queue while they arrive faster than it is served. Otherwise the
+ * queue grows until every timeout expires, and the holder of a lock waits behind all of it
+ * (journal/overload-control.md). The caller refuses such a transaction, or lets it wait in the
+ * {@link AdmissionQueue}. Thread-safe.
  *
  * <p>A long queue alone is no overload: a burst drains, a fixed number of threads bounds it, and in
  * an outage nothing is served. So the limit starts only once the queue has reached a new maximum in
  * several periods in which it was served. The limit then keeps the wait near its usual length. It
- * makes nobody wait, and it spares the readers or the writers if they cause little of the work.
+ * spares the readers or the writers if they cause little of the work.
  */
 public final class OverloadLimiter {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -36,13 +37,13 @@ public final class OverloadLimiter {
 
   private static final int MIN_LIMIT = 4;
 
-  /** Readers or writers are refused only if they cause this share of the work. */
+  /** Readers or writers are limited only if they cause this share of the work. */
   private static final double MIN_LIMITED_SHARE = 0.25;
 
   /** The limit ends when the arrivals are below this share of what was served without it. */
   private static final double MAX_RECOVERED_SHARE = 0.8;
 
-  /** It also ends after this many periods in which it refused at most this share of them. */
+  /** It also ends after this many periods in which it rejected at most this share of them. */
   private static final int MAX_UNUSED_PERIOD_COUNT = 10;
 
   private static final double MAX_UNUSED_REFUSAL_SHARE = 0.05;
@@ -50,7 +51,6 @@ public final class OverloadLimiter {
   /** The usual wait falls at once, but rises only by this factor a period. */
   private static final double USUAL_WAIT_DRIFT_FACTOR = 1.05;
 
-  private static final Duration RETRY_AFTER = Duration.ofMillis(250);
   private static final long UNLIMITED = Long.MAX_VALUE;
 
   /** The read-only transactions, or the others. */
@@ -61,7 +61,7 @@ public final class OverloadLimiter {
     final LongAdder arrivalCount = new LongAdder();
     final LongAdder endedCount = new LongAdder();
     final LongAdder endedWork = new LongAdder();
-    volatile long limit = UNLIMITED;
+    volatile boolean isLimited;
 
     // Guarded by the limiter.
     double arrivalsPerNano;
@@ -80,21 +80,22 @@ public final class OverloadLimiter {
       return arrivedCount;
     }
 
-    /** It includes the refused transactions, so the limit itself does not change it. */
+    /** It includes the rejected transactions, so the limit itself does not change it. */
     double getOfferedWork() {
       return arrivalsPerNano * recentWork / recentCount;
     }
   }
 
-  private final String refusalMessage;
   private final long minBacklogCount;
   private final long targetDelayNanos;
   private final LongSupplier queueLength;
+  private final AdmissionQueue admissionQueue;
   private final Kind readers = new Kind();
   private final Kind writers = new Kind();
   private final LongAdder refusalCount = new LongAdder();
   private final LongAdder serviceCount = new LongAdder();
   private final LongAdder waitNanos = new LongAdder();
+  private volatile long limit = UNLIMITED;
   private volatile long periodStartNanos;
   private volatile LongSupplier cpuQueueLength = () -> 0;
 
@@ -110,23 +111,15 @@ public final class OverloadLimiter {
   /**
    * Creates a limiter for the queue of {@code queueLength}.
    *
-   * @param waiterDescription says who waits for what, in the message of a refusal
    * @param minBacklogCount a shorter queue is no backlog
    * @param targetDelay what the limit lets the queue add to the usual wait
    */
   public OverloadLimiter(
-      String waiterDescription,
-      long minBacklogCount,
-      Duration targetDelay,
-      LongSupplier queueLength,
-      long nowNanos) {
-    refusalMessage =
-        "The client is overloaded: for seconds, ever more "
-            + waiterDescription
-            + ", so it refuses the excess transactions. Nothing was saved";
+      long minBacklogCount, Duration targetDelay, LongSupplier queueLength, long nowNanos) {
     this.minBacklogCount = minBacklogCount;
     this.targetDelayNanos = targetDelay.toNanos();
     this.queueLength = queueLength;
+    admissionQueue = new AdmissionQueue(queueLength);
     periodStartNanos = nowNanos;
   }
 
@@ -138,19 +131,53 @@ public final class OverloadLimiter {
     cpuQueueLength = length;
   }
 
-  /** Counts a new transaction, and throws {@link UnavailableException} to refuse it. */
-  public void admitTransaction(boolean readOnly, boolean refusable, long nowNanos) {
+  /** Counts a new transaction. Returns false if it is {@code limitable} and exceeds the limit. */
+  public boolean tryAdmitTransaction(boolean readOnly, boolean limitable, long nowNanos) {
     endPeriodIfDue(nowNanos);
     getKind(readOnly).arrivalCount.increment();
-    if (refusable && isAtLimit(readOnly)) {
+    if (limitable && isAtLimit(readOnly)) {
       refusalCount.increment();
-      throw new UnavailableException(refusalMessage, RETRY_AFTER);
+      return false;
     }
+    return true;
   }
 
   public boolean isAtLimit(boolean readOnly) {
-    long limit = getKind(readOnly).limit;
-    return limit != UNLIMITED && queueLength.getAsLong() >= limit;
+    return getKind(readOnly).isLimited
+        && (admissionQueue.hasWaiters() || queueLength.getAsLong() >= limit);
+  }
+
+  public boolean hasWaiters() {
+    return admissionQueue.hasWaiters();
+  }
+
+  /** Queues a transaction that was not admitted. Its caller must then call {@link #endWait}. */
+  public CompletableFuture<Void> addWaiter() {
+    return admissionQueue.addWaiter();
+  }
+
+  public void endWait(CompletableFuture<Void> admission) {
+    admissionQueue.endWait(admission);
+  }
+
+  /** Admits as many waiters as the limit allows. Without any, it does not read the clock. */
+  public void admitWaiters(LongSupplier clockNanos) {
+    if (admissionQueue.hasWaiters()) {
+      endPeriodIfDue(clockNanos.getAsLong());
+      admissionQueue.admitWaiters(limit);
+    }
+  }
+
+  /**
+   * Returns true to one caller while there are waiters. It must call {@link #admitWaiters} several
+   * times a second, since no transaction may be running that does, and then {@link #stopPolling}.
+   */
+  public boolean tryStartPolling() {
+    return admissionQueue.tryStartPolling();
+  }
+
+  public void stopPolling() {
+    admissionQueue.stopPolling();
   }
 
   /** Counts a waiter that the queue has served after {@code nanos}, or 0 if that is unknown. */
@@ -182,11 +209,12 @@ public final class OverloadLimiter {
       return;
     }
     periodStartNanos = nowNanos;
+    boolean hasEnded = readers.endedCount.sum() + writers.endedCount.sum() > 0;
     long arrivedCount = readers.endPeriod(periodNanos) + writers.endPeriod(periodNanos);
     long servedCount = serviceCount.sumThenReset();
     double meanWaitNanos = (double) waitNanos.sumThenReset() / Math.max(1, servedCount);
     long backlogCount = queueLength.getAsLong();
-    if (periodNanos > MAX_PERIOD_NANOS) {
+    if (periodNanos > MAX_PERIOD_NANOS && !hasWaiters()) {
       overloaded = false;
       clearGrowth();
     } else if (overloaded) {
@@ -202,6 +230,7 @@ public final class OverloadLimiter {
     }
     lastBacklogCount = backlogCount;
     setLimits(servedCount / periodNanos);
+    admissionQueue.endPeriod(limit, backlogCount, servedCount > 0 || hasEnded);
   }
 
   private boolean detectOverload(long backlogCount, double servedPerNano) {
@@ -235,6 +264,9 @@ public final class OverloadLimiter {
   private boolean detectRecovery(long arrivedCount, long backlogCount, double servedPerNano) {
     boolean unused = refusalCount.sumThenReset() <= MAX_UNUSED_REFUSAL_SHARE * arrivedCount;
     unusedPeriodCount = unused ? unusedPeriodCount + 1 : 0;
+    if (admissionQueue.hasWaiters()) {
+      return false;
+    }
     return unusedPeriodCount >= MAX_UNUSED_PERIOD_COUNT
         || (readers.arrivalsPerNano + writers.arrivalsPerNano
                 < MAX_RECOVERED_SHARE * capacityPerNano
@@ -243,9 +275,10 @@ public final class OverloadLimiter {
 
   private void setLimits(double servedPerNano) {
     // By Little's law, the queue has this length if each wait takes the target time.
-    long limit = MIN_LIMIT + (long) (servedPerNano * (usualWaitNanos + targetDelayNanos));
+    long targetLength = MIN_LIMIT + (long) (servedPerNano * (usualWaitNanos + targetDelayNanos));
+    limit = overloaded ? targetLength : UNLIMITED;
     double minWork = MIN_LIMITED_SHARE * (readers.getOfferedWork() + writers.getOfferedWork());
-    readers.limit = overloaded && readers.getOfferedWork() >= minWork ? limit : UNLIMITED;
-    writers.limit = overloaded && writers.getOfferedWork() >= minWork ? limit : UNLIMITED;
+    readers.isLimited = overloaded && readers.getOfferedWork() >= minWork;
+    writers.isLimited = overloaded && writers.getOfferedWork() >= minWork;
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.client.session;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * The callers of one client that wait for one kind of reply. A wait lasts until its caller runs
@@ -11,17 +12,15 @@ public final class WaitQueue {
   private static final int MIN_BACKLOG_COUNT = 16;
 
   public final OverloadLimiter limiter;
+  private final LongSupplier clockNanos;
   private final AtomicInteger waitingCount = new AtomicInteger();
 
-  /** A refusal names {@code replyName}. See {@link OverloadLimiter} for {@code targetDelay}. */
-  public WaitQueue(String replyName, Duration targetDelay, long nowNanos) {
+  /** See {@link OverloadLimiter} for {@code targetDelay}. */
+  public WaitQueue(Duration targetDelay, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     limiter =
         new OverloadLimiter(
-            "transactions have waited for " + replyName,
-            MIN_BACKLOG_COUNT,
-            targetDelay,
-            waitingCount::get,
-            nowNanos);
+            MIN_BACKLOG_COUNT, targetDelay, waitingCount::get, clockNanos.getAsLong());
   }
 
   public void startWait(long nowNanos) {
@@ -35,5 +34,6 @@ public final class WaitQueue {
     if (served) {
       limiter.recordService(nanos);
     }
+    limiter.admitWaiters(clockNanos);
   }
 }

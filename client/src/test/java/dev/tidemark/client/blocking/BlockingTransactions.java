@@ -1,7 +1,5 @@
 package dev.tidemark.client.blocking;
 
-import dev.tidemark.client.Priority;
-import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
 import dev.tidemark.client.core.ClientCore;
@@ -34,9 +32,11 @@ public final class BlockingTransactions {
             ScopedValue.newInstance());
   }
 
-  /** Replaces the limiter that all virtual threads of the JVM share. */
-  public static void setCpuLimiter(ReadTransaction transaction, OverloadLimiter limiter) {
-    ((BlockingReadTransaction) transaction).requireAdmission(limiter, Priority.NORMAL);
+  /** Creates a client with {@code cpuLimiter} instead of the one that virtual threads share. */
+  public static BlockingClient createClient(
+      ClientCore core, BlockingClient.Options options, OverloadLimiter cpuLimiter) {
+    return new BlockingClient(
+        core, options, new Listeners(null, Runnable::run), () -> {}, () -> cpuLimiter);
   }
 
   public static void linkUnknownOutcome() {

@@ -44,6 +44,7 @@ class PlainRetryTest extends ScriptedSession {
   private boolean isContended;
   private long heldId;
   private boolean withholdsGrants;
+  private Request<Message> withheldRequest;
   private long grantWaitMillis;
 
   @BeforeEach
@@ -270,6 +271,31 @@ class PlainRetryTest extends ScriptedSession {
   }
 
   @Test
+  void loopPassesAQueueThatIsLongerThanItsFirstTimeout() {
+    scheduler.onPoll =
+        () -> {
+          withholdsGrants = true;
+          answerRequests();
+          for (int millis = 0; withheldRequest != null && heldId != 0; millis++) {
+            if (millis == 3_000) {
+              server.reply(withheldRequest, reservationReply);
+              withheldRequest = null;
+              return;
+            }
+            scheduler.advance(Duration.ofMillis(1));
+            server.answerLastPing();
+            answerRequests();
+          }
+        };
+
+    repeatAttempts(5, _ -> runAttempt(tx -> storeObjects(tx, FIRST_OID, LARGE_COUNT)));
+
+    assertEvents(
+        "begin conflict begin conflict reserve release begin conflict"
+            + " reserve release begin conflict reserve begin saved");
+  }
+
+  @Test
   void remoteVotesAtOneSnapshotCountAsOneAttempt() {
     long[] snapshotTid = {core.getWatermark()};
     Consumer<Transaction> body =
@@ -437,6 +463,8 @@ class PlainRetryTest extends ScriptedSession {
         heldId = isRelease ? 0 : reserve.reservationId();
         if (!isRelease && !withholdsGrants) {
           server.reply(request, reservationReply);
+        } else if (!isRelease) {
+          withheldRequest = request;
         }
       } else if (request.message() instanceof Vote vote) {
         long[] oids = {vote.writes().getFirst().oid()};

@@ -2,11 +2,11 @@ package dev.tidemark.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.client.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,11 +19,18 @@ class OverloadLimiterTest {
 
   private record Load(boolean readOnly, long startNanos, long replyNanos) {}
 
+  private record Waiter(boolean readOnly, CompletableFuture<Void> admission) {}
+
   private final SplittableRandom random = new SplittableRandom(1);
-  private final WaitQueue queue = new WaitQueue("loads", Duration.ofMillis(5), 0);
   private final Queue<Load> unservedLoads = new ArrayDeque<>();
   private final Queue<Load> servedLoads = new ArrayDeque<>();
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long nowNanos;
+  private final WaitQueue queue = new WaitQueue(Duration.ofMillis(5), () -> nowNanos);
+
+  /** Whether the excess transactions wait for their admission, instead of being refused. */
+  private boolean delaysExcess;
+
   private long roundTripNanos;
   private double capacityPerSecond = 2_000;
   private double serviceCredit;
@@ -175,6 +182,78 @@ class OverloadLimiterTest {
     assertThat(unservedLoads).hasSizeLessThan(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 3, 0", "2000, 1.3, 0", "2000, 3, 0", "2000, 3, 80", "10000, 1.3, 1"})
+  void delayedTransactionsKeepTheQueueShortAndAllEnd(
+      int capacity, double factor, int roundTripMillis) {
+    delaysExcess = true;
+    capacityPerSecond = capacity;
+    roundTripNanos = TimeUnit.MILLISECONDS.toNanos(roundTripMillis);
+    offerLoad(5, 0.3 * capacity, 0.1 * capacity);
+    offerLoad(15, 0.7 * factor * capacity, 0.3 * factor * capacity);
+    clearCounts();
+
+    offerLoad(20, 0.7 * factor * capacity, 0.3 * factor * capacity);
+
+    assertThat(endedCount).isGreaterThan(Math.round(0.9 * 20 * capacity));
+    assertThat(unservedLoads.size()).isLessThan(capacity / 10);
+
+    int drainSeconds = (int) (waiters.size() / (0.9 * 0.8 * capacity));
+    offerLoad(drainSeconds / 2, 0.15 * capacity, 0.05 * capacity);
+    assertThat(unservedLoads.size()).isLessThan(capacity / 10);
+    offerLoad(drainSeconds / 2 + 2, 0.15 * capacity, 0.05 * capacity);
+    assertThat(waiters.size()).isZero();
+  }
+
+  @Test
+  void outageAdmitsAllWaitersWithinThreeSeconds() {
+    delaysExcess = true;
+    offerLoad(12, 4_000, 2_000);
+    assertThat(waiters).isNotEmpty();
+
+    capacityPerSecond = 0;
+    offerLoad(3, 0, 0);
+
+    assertThat(waiters.size()).isZero();
+  }
+
+  @Test
+  void callersThatKeepTheQueueFullStarveNoWaiter() {
+    delaysExcess = true;
+    offerLoad(12, 4_000, 2_000);
+
+    for (int step = 0; step < 30_000; step++) {
+      while (unservedLoads.size() < 1_000) {
+        startLoad(true);
+      }
+      advanceClock();
+    }
+
+    assertThat(waiters.size()).isZero();
+  }
+
+  @Test
+  void shortStallAdmitsFewWaiters() {
+    delaysExcess = true;
+    offerLoad(5, 700, 200);
+    offerLoad(20, 4_000, 2_000);
+
+    capacityPerSecond = 0;
+    offerLoad(1, 4_000, 2_000);
+
+    assertThat(unservedLoads.size()).isLessThan(200);
+  }
+
+  @Test
+  void floodOfWritersDelaysNoReader() {
+    delaysExcess = true;
+    offerLoad(5, 700, 200);
+    offerLoad(15, 700, 4_000);
+
+    assertThat(waiters).isNotEmpty().noneMatch(Waiter::readOnly);
+    assertThat(unservedLoads.size()).isLessThan(200);
+  }
+
   private void assertNothingWasRefused() {
     assertThat(refusedReadCount + refusedWriteCount).as("refusals").isZero();
   }
@@ -204,19 +283,37 @@ class OverloadLimiterTest {
   }
 
   private void startTransaction(boolean readOnly) {
-    try {
-      queue.limiter.admitTransaction(readOnly, true, nowNanos);
-      queue.startWait(nowNanos);
-      unservedLoads.add(new Load(readOnly, nowNanos, 0));
-    } catch (UnavailableException e) {
-      assertThat(e.getRetryAfter()).isPositive();
+    if (queue.limiter.tryAdmitTransaction(readOnly, true, nowNanos)) {
+      startLoad(readOnly);
+    } else if (delaysExcess) {
+      waiters.add(new Waiter(readOnly, queue.limiter.addWaiter()));
+      queue.limiter.admitWaiters(() -> nowNanos);
+    } else {
       refusedReadCount += readOnly ? 1 : 0;
       refusedWriteCount += readOnly ? 0 : 1;
     }
   }
 
+  private void startLoad(boolean readOnly) {
+    queue.startWait(nowNanos);
+    unservedLoads.add(new Load(readOnly, nowNanos, 0));
+  }
+
+  /** Only the oldest waiter is checked, so an admission out of order would stop the model. */
+  private void resumeAdmittedWaiters() {
+    if (nowNanos % (250 * STEP_NANOS) == 0) {
+      queue.limiter.admitWaiters(() -> nowNanos);
+    }
+    while (!waiters.isEmpty() && waiters.element().admission().isDone()) {
+      Waiter waiter = waiters.remove();
+      queue.limiter.endWait(waiter.admission());
+      startLoad(waiter.readOnly());
+    }
+  }
+
   private void advanceClock() {
     nowNanos += STEP_NANOS;
+    resumeAdmittedWaiters();
     serviceCredit = Math.min(serviceCredit, 1) + capacityPerSecond / 1000;
     for (; serviceCredit >= 1 && !unservedLoads.isEmpty(); serviceCredit--) {
       Load load = unservedLoads.remove();
