@@ -11,7 +11,7 @@ transaction manager may have committed another resource, so a failed finish leav
 |---|---|
 | A longer timeout | A dead client blocks writers for all of it |
 | Renew with the lease's pings | Pings end at the attached server, which would have to track and forward each client's votes |
-| Log the votes | A second disk write for each commit, and locks that outlive their clients |
+| Log the votes | A second disk write for each commit, and locks that outlive their clients. [Later chosen](logged-votes.md) for ZODB transactions with several resources |
 | **A renewal message four times per timeout, for at most 60 s** | Chosen. A dead or paused client still costs one timeout; the limit bounds a live process that has forgotten its transaction |
 
 A vote was tied to its connection only in the client. The primary knows it by its commit ID, so

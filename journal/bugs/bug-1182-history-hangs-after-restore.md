@@ -5,6 +5,6 @@
   `iterator(start)` yielded a transaction of deletions that never happened.
 - **Cause:** That fix stored deletions at a TID inside the range that a restore skips. `findEquivalentTid` maps every TID of the range to the new
   cluster's start, so a read just before such a deletion returned the deletion again.
-- **Fix:** The fix of 1043 is undone, since an explicit write of a remembered OID is the lesser fault.
+- **Fix:** That fix of 1043 was undone. Its successor stores no version.
 - **Rejected without a try:** Hiding such a version in the agent. It would end these loops, but leave the iterator and every other reader that assumes an empty range.
 - **Test:** `test_restore.py`.

@@ -70,8 +70,8 @@ for up to 60 s, if the cluster answers: a holder of 15 s had ended it without an
 
 **What no design prevents.** A commit that really conflicts while a vote is lost still gives `FinishFailedError`, with one database or
 several. The primary cannot tell a dead agent from a slow one. Either it keeps that agent's locks without a limit, and one dead host blocks
-their objects for good, or it drops them at some time, after which a competitor may commit. Logged votes would move that time past a
-failover, and not remove it.
+their objects for good, or it drops them at some time, after which a competitor may commit. [Logged votes](../logged-votes.md) move that time past a
+failover or an agent's restart, and do not remove it.
 
 **Tests.** `test_lock_order.py`, and the tests of `finishIfHeld` in `HeldVoteTest`.
 

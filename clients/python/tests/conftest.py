@@ -41,3 +41,9 @@ def shared_deployment():
 @pytest.fixture
 def cluster(create_deployment):
     return create_deployment(server_count=3)
+
+
+@pytest.fixture
+def unlogged_votes(monkeypatch):
+    """A lost vote frees its locks, as it does after 15 s, above the limit, and on release 0.4."""
+    monkeypatch.setattr("tidemark_zodb.resources._create_locks_id", lambda: 0)

@@ -522,3 +522,25 @@ def test_copy_keeps_its_blobs_where_the_source_has_other_objects(deployment, sou
         copy_record(blob_oid, record)
     with open_database(deployment) as database:
         assert list_pages(database) == list_pages(source)
+
+
+def test_cut_back_keeps_an_object_that_was_restored_after_the_imported_file(
+    deployment, source, tmp_path
+):
+    def undo_last_transaction():
+        with source.transaction() as connection:
+            source.undo(source.undoLog(0, 1)[0]["id"], connection.transaction_manager.get())
+
+    with source.transaction() as connection:
+        connection.root()["home"]["draft"] = draft = PersistentMapping()
+    undo_last_transaction()
+    shutil.copyfile(source.storage.getName(), tmp_path / "Copy.fs")
+    undo_last_transaction()
+    storage = TidemarkStorage(deployment.socket_path)
+    import_file_storage(str(tmp_path / "Copy.fs"), storage, bytes, str(tmp_path / "blobs"))
+    copy_incrementally(source.storage, storage)
+    with closing(ZODB.DB(storage)) as database:
+        add_page(database, "own")
+        copy_incrementally(storage, source.storage)
+    assert load_current(source.storage, draft._p_oid)
+    assert [entry["description"] for entry in source.undoLog(0, 2)] == ["add own", ""]

@@ -17,7 +17,7 @@ from tidemark_zodb.agent import AgentConnection
 
 
 @pytest.fixture
-def deployments_by_database(create_deployment):
+def deployments_by_database(create_deployment, unlogged_votes):
     """Two databases, in the order of their votes."""
     deployments = create_deployment(), create_deployment()
     with open_database(deployments[0]) as one, open_database(deployments[1]) as other:

@@ -133,6 +133,7 @@ class TestSharedDatabase:
         root = open_connection(database)[1]
         assert dict(root["news"]) == dict(root["home"]) == {}
 
+    @pytest.mark.usefixtures("unlogged_votes")
     def test_undo_that_votes_again_sees_a_link(self, database, shared_deployment):
         manager, root = open_connection(database)
         with manager:

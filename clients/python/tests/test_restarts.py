@@ -83,6 +83,7 @@ class TestAgentRestart:
             assert manager.run(lambda: root["value"]) == 2
             root._p_jar.close()
 
+    @pytest.mark.usefixtures("unlogged_votes")
     def test_finish_votes_and_merges_again(self, shared_deployment):
         def restart_and_increment():
             shared_deployment.restart_agent()
@@ -97,6 +98,7 @@ class TestAgentRestart:
             manager.commit()
             assert root["count"]() == 11
 
+    @pytest.mark.usefixtures("unlogged_votes")
     def test_finish_that_lost_its_vote_to_a_conflict_is_not_retried(self, shared_deployment):
         payments = []
 

@@ -54,7 +54,8 @@ _MIN_REVISION = 1
     _PACK_BLOBS,
     _LOAD_DETAILS,
     _TID_BEFORE,
-) = (bytes([code]) for code in range(27))
+    _LOGGED_VOTE,
+) = (bytes([code]) for code in range(28))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 _OBJECT_DELETED = 7
 
@@ -89,6 +90,8 @@ class VoteOptions(NamedTuple):
     reserves_after_conflict: bool = False
     # The commits that it undoes. With any, it may store deleted objects.
     undone_tids: Collection[int] = ()
+    # Unless 0, the locks outlast a lost vote for 15 s, and a vote with the same ID takes them over.
+    logged_locks_id: int = 0
 
 
 class Commit(NamedTuple):
@@ -248,7 +251,9 @@ class AgentConnection(Transport):
         check_commit_limits(len(writes) + len(checks), max(sizes, default=0), sum(sizes))
         label, metadata = details.label.encode(), details.metadata
         _check_limit("bytes of user, description and extension", len(metadata), _MAX_METADATA_BYTES)
-        parts = [_VOTE, _COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
+        locks_id = options.logged_locks_id
+        parts = [_LOGGED_VOTE + _TID.pack(locks_id) if locks_id else _VOTE]
+        parts += [_COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
         parts.append(_COUNT.pack(len(writes)))
         for oid, (read_tid, stored_bytes, referenced_oids, blob_path, is_details) in writes.items():
             if blob_path is not None:

@@ -376,7 +376,13 @@ class PendingCommit:
         if self._connection is None or self._connection.is_broken:
             self._release_connection()
             self._connection = self._pool.take_connection()
-        options = VoteOptions(self.allows_dangling_references, may_reserve, self.undone_tids)
+        assert self._resources is not None
+        options = VoteOptions(
+            self.allows_dangling_references,
+            may_reserve,
+            self.undone_tids,
+            self._resources.logged_locks_id,
+        )
         return self._connection.vote(
             self._details,
             self._link_details(),

@@ -209,7 +209,8 @@ def list_state(snapshot: PinnedSnapshot, start: bytes, last_tid: int) -> tuple[l
         if revision := to_revision(version):
             serial = revision.serial
         elif (deletion_tid := version[1]) and start != z64:
-            is_copied = deletion_tid <= state.copy_end_tid
+            # An import stores its deletions after the state.
+            is_copied = state.is_copying or deletion_tid <= state.copy_end_tid
             serial = state.copied_serial if is_copied else to_serial(deletion_tid)
             if serial >= start and revisions.is_deleted_blob_part(oid, deletion_tid, state):
                 continue

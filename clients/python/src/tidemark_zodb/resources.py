@@ -1,4 +1,6 @@
-"""Tells whether another resource of a transaction may have committed."""
+"""What a vote has to allow for the other resources of its transaction."""
+
+import secrets
 
 from ZODB.Connection import Connection
 from ZODB.DB import TransactionalUndo
@@ -11,7 +13,8 @@ class TransactionResources:
 
     def __init__(self) -> None:
         resources = list_resources()
-        self.count = len(resources)
+        # A single resource loses nothing with its vote, and so saves the log's round trip.
+        self.logged_locks_id = _create_locks_id() if len(resources) > 1 else 0
         # Only ZODB's resources are known to save nothing before tpc_finish.
         self._may_commit_in_vote = bool(
             [each for each in resources if not isinstance(each, (Connection, TransactionalUndo))]
@@ -31,3 +34,7 @@ class TransactionResources:
             if has_writes:
                 return True
         return self._may_commit_in_vote
+
+
+def _create_locks_id() -> int:
+    return secrets.randbits(63) | 1

@@ -73,7 +73,8 @@ final class WorkerSession implements AutoCloseable {
     PIN,
     PACK_BLOBS,
     LOAD_DETAILS,
-    TID_BEFORE
+    TID_BEFORE,
+    LOGGED_VOTE
   }
 
   /** The requests that a restore makes repeatable, with a new snapshot. */
@@ -83,6 +84,7 @@ final class WorkerSession implements AutoCloseable {
           Opcode.LOAD_AT,
           Opcode.FIND_COMMIT,
           Opcode.VOTE,
+          Opcode.LOGGED_VOTE,
           Opcode.LOAD_BLOB,
           Opcode.LOAD_DETAILS,
           Opcode.LIST_COMMITS);
@@ -136,7 +138,8 @@ final class WorkerSession implements AutoCloseable {
         if (code >= OPCODES.length) {
           throw new ProtocolException("Unknown opcode " + code);
         }
-        isCommitting = vote.isHeld() || OPCODES[code] == Opcode.VOTE;
+        isCommitting =
+            vote.isHeld() || OPCODES[code] == Opcode.VOTE || OPCODES[code] == Opcode.LOGGED_VOTE;
         ByteBuffer reply = executeAndReport(OPCODES[code]);
         isCommitting = vote.isHeld();
         if (reply != null) {
@@ -230,7 +233,8 @@ final class WorkerSession implements AutoCloseable {
       case ALLOCATE -> createReply(issuedOids.allocateOids(channel.in.readInt()));
       case OID_LIMIT -> createReply(client.claimOids(0));
       case LIST_OIDS -> listOids(channel.in.readLong(), SnapshotToken.read(channel.in));
-      case VOTE -> createReply(Status.OK, vote.receiveVote(channel));
+      case VOTE -> createReply(Status.OK, vote.receiveVote(0, channel));
+      case LOGGED_VOTE -> createReply(Status.OK, vote.receiveVote(channel.in.readLong(), channel));
       case FINISH -> createReply(vote.finish(Transaction::finish));
       case FINISH_IF_HELD -> createReply(vote.finish(Transaction::finishIfHeld));
       case ABORT -> {
@@ -519,6 +523,9 @@ final class WorkerSession implements AutoCloseable {
 
   @Override
   public void close() {
+    if (isStopping) {
+      vote.detachLoggedVote();
+    }
     vote.close();
     snapshot.close();
   }

@@ -5,6 +5,7 @@ import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Reservation;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.blocking.LoggedTransactions;
 import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.CommitId;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class WorkerVote implements AutoCloseable {
   private final VoteMemory.Charge charge;
   private @Nullable Transaction voted;
   private @Nullable Reservation reservation;
+  private long loggedLocksId;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
   WorkerVote(
@@ -40,8 +42,10 @@ final class WorkerVote implements AutoCloseable {
   }
 
   /** Votes on the request in {@code channel}, and returns the ID that {@link #finish} commits. */
-  CommitId receiveVote(WorkerChannel channel) throws IOException, InterruptedException {
+  CommitId receiveVote(long newLoggedLocksId, WorkerChannel channel)
+      throws IOException, InterruptedException {
     abortVote();
+    loggedLocksId = newLoggedLocksId;
     try {
       return vote(VoteRequest.read(channel, charge));
     } finally {
@@ -64,6 +68,7 @@ final class WorkerVote implements AutoCloseable {
       }
       // A new blob must not get an OID that the worker has chosen.
       issuedOids.claimOids(request.streamCreatedOids());
+      LoggedTransactions.setLoggedLocksId(transaction, loggedLocksId);
       request.moveTo(transaction, client, blobs);
       transaction.observeCommitIds(id -> commitId = id).vote();
       voted = transaction;
@@ -115,6 +120,11 @@ final class WorkerVote implements AutoCloseable {
 
   boolean isHeld() {
     return voted != null;
+  }
+
+  /** Keeps {@link #close} from releasing logged locks, which the next agent can take over. */
+  void detachLoggedVote() {
+    voted = loggedLocksId == 0 ? voted : null;
   }
 
   /** Aborts an unfinished vote, releases a reservation, and discards unused uploads. */

@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.FileTrees;
@@ -111,6 +112,38 @@ class DataCommandsTest {
           restored.start();
           assertThat(succeed("verify", "--servers", servers)).contains("3 servers", ": 0 problems");
         }
+      }
+    }
+  }
+
+  @Test
+  void restoreRefusesTheOidsOfObjectsThatWereCreatedAfterItsTarget() {
+    Path backup = directory.resolve("backup");
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      long firstOid = client.allocateOids(OBJECT_COUNT);
+      long keptOid = firstOid + 3;
+      long targetTid = commit(client, keptOid, "kept");
+      commit(client, firstOid, "only in the base");
+      commit(client, TidemarkClient.ROOT_OID, "later root");
+      succeed("backup", "--servers", server.getAddress(), "--output", backup);
+      commit(client, firstOid + 1, "only in an increment");
+      commit(client, keptOid, "changed");
+      succeed("backup", "--servers", server.getAddress(), "--output", backup);
+
+      Path restored = directory.resolve("restored");
+      succeed("restore", "--input", backup, "--directory", restored, "--to", targetTid);
+      try (LocalCluster cluster = createCluster(restored, 1).start();
+          TidemarkClient writer = connect(cluster, "cache")) {
+        assertState(writer, firstOid, targetTid);
+        for (long oid : new long[] {firstOid, firstOid + 1}) {
+          assertThatThrownBy(() -> writer.run(tx -> tx.store(oid, new byte[1])))
+              .isInstanceOf(RefusedException.class);
+        }
+        for (long oid : new long[] {TidemarkClient.ROOT_OID, firstOid + 2, keptOid}) {
+          writer.run(tx -> tx.store(oid, new byte[1]));
+        }
+        assertThat(succeed("verify", "--servers", cluster.getServers())).contains(": 0 problems");
       }
     }
   }

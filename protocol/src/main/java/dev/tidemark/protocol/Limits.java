@@ -19,6 +19,9 @@ public final class Limits {
   /** How long renewals keep a granted vote's locks. */
   public static final Duration MAX_VOTE_DURATION = Duration.ofSeconds(60);
 
+  /** How long the logged locks of a lost vote wait for its repetition. An agent can restart. */
+  public static final Duration LOST_VOTE_TIMEOUT = Duration.ofSeconds(15);
+
   /** The shortest time for which a request waits for locks without a renewal. */
   public static final Duration MIN_LOCK_WAIT_TIMEOUT = Duration.ofSeconds(2);
 

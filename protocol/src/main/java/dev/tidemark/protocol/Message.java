@@ -346,6 +346,9 @@ public sealed interface Message {
    * @param clientMicros the client's wall clock when it sent the vote, or 0. Tagged
    * @param writer the common name in the client's certificate. The client's server sets it. Tagged
    * @param writerKeyId the ID of that certificate's key, set in the same way. Tagged
+   * @param loggedLocksId 0, or a random ID under which the primary logs the locks before it grants
+   *     the vote. If the vote is lost, they stay for {@link Limits#LOST_VOTE_TIMEOUT}, and a vote
+   *     with the same ID takes them over. Tagged
    */
   record Vote(
       CommitId commitId,
@@ -365,9 +368,10 @@ public sealed interface Message {
       long[] undoneTids,
       long clientMicros,
       String writer,
-      String writerKeyId)
+      String writerKeyId,
+      long loggedLocksId)
       implements PrimaryRequest, Bulk {
-    /** Creates a vote without {@code writerKeyId}, as a client does. */
+    /** Creates a vote without {@code writerKeyId} and {@code loggedLocksId}. */
     public Vote(
         CommitId commitId,
         long snapshotTid,
@@ -404,7 +408,8 @@ public sealed interface Message {
           undoneTids,
           clientMicros,
           writer,
-          "");
+          "",
+          0);
     }
 
     /** Creates a vote without protected writes. */
@@ -461,7 +466,8 @@ public sealed interface Message {
           undoneTids,
           clientMicros,
           newWriter,
-          newKeyId);
+          newKeyId,
+          loggedLocksId);
     }
   }
 

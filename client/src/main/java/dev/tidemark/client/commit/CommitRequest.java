@@ -44,6 +44,7 @@ public record CommitRequest(
     byte[] metadata,
     long[] undoneTids,
     long reservationId,
+    long loggedLocksId,
     boolean batch,
     boolean cacheAdmission) {
 
@@ -128,7 +129,9 @@ public record CommitRequest(
         finish,
         undoneTids,
         clientMicros,
-        /* writer= */ "");
+        /* writer= */ "",
+        /* writerKeyId= */ "",
+        loggedLocksId);
   }
 
   /** Caches the current versions that precede a conflict (I7). */

@@ -71,6 +71,7 @@ public final class WritableSnapshot extends Snapshot {
   private Consumer<CommitId> commitIdObserver = _ -> {};
   private final CommitAttempts attempts = new CommitAttempts();
   private long reservationId;
+  private long loggedLocksId;
   private boolean isContended;
   private @Nullable LongConsumer accessObserver;
   private @Nullable CommitRequest votedRequest;
@@ -226,6 +227,12 @@ public final class WritableSnapshot extends Snapshot {
   /** Names the reservation that this transaction's vote consumes. */
   public void setReservationId(long newReservationId) {
     reservationId = newReservationId;
+  }
+
+  /** Sets {@code Vote.loggedLocksId}. */
+  public void setLoggedLocksId(long newLoggedLocksId) {
+    checkWritable();
+    loggedLocksId = newLoggedLocksId;
   }
 
   /** Returns whether its vote has conflicted on an object that another transaction reserves. */
@@ -402,7 +409,11 @@ public final class WritableSnapshot extends Snapshot {
     session.execute(
         () -> {
           if (repetition == Repetition.NEVER && granted.held().isRepeating()) {
-            granted.held().abort();
+            if (loggedLocksId == 0) {
+              granted.held().abort();
+            } else {
+              granted.held().stopRenewing(() -> {}); // The caller's next vote takes over the locks.
+            }
             operation.fail(new UnavailableException("The vote was lost; nothing was saved"));
           } else {
             granted.held().stopRenewing(() -> session.startOperation(operation));
@@ -457,6 +468,7 @@ public final class WritableSnapshot extends Snapshot {
             metadata,
             undoneTids,
             reservationId,
+            loggedLocksId,
             batch,
             isAdmittedToCache());
     for (Write write : votedRequest.compressedWrites()) {

@@ -2,7 +2,6 @@ package dev.tidemark.operations.backup;
 
 import static dev.tidemark.protocol.Limits.ACCESS_POLICY_OID;
 
-import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.access.AccessPolicy;
@@ -10,7 +9,6 @@ import dev.tidemark.server.command.Text;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.segment.SegmentObjectStore;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,13 +20,11 @@ import java.util.TreeMap;
  * give: the last one alone may be an intruder's.
  */
 final class PolicyRestorer {
-  private final Repository repository;
   private final BackupManifest manifest;
   private final long targetTid;
   private final NavigableMap<Long, AccessPolicy> laterPoliciesByTid = new TreeMap<>();
 
-  PolicyRestorer(Repository repository, BackupManifest manifest, long targetTid) {
-    this.repository = repository;
+  PolicyRestorer(BackupManifest manifest, long targetTid) {
     this.manifest = manifest;
     this.targetTid = targetTid;
   }
@@ -53,10 +49,7 @@ final class PolicyRestorer {
    * Stores the restricted policy, if it differs, in the store at the target in {@code directory}.
    * Returns the store's last TID, which is otherwise {@code lastCommitTid}.
    */
-  long restrictPolicy(Path directory, long lastCommitTid) throws IOException {
-    if (!isOidClaimed()) {
-      readIncrements();
-    }
+  long restrictPolicy(Path directory, long lastCommitTid) {
     if (laterPoliciesByTid.isEmpty()) {
       return lastCommitTid;
     }
@@ -94,23 +87,9 @@ final class PolicyRestorer {
     return manifest.nextOid() > ACCESS_POLICY_OID;
   }
 
-  /** A damaged increment may be the reason for the earlier target, so it must not prevent it. */
-  private void readIncrements() throws IOException {
-    for (Increment increment : manifest.readIncrements(repository, targetTid)) {
-      try {
-        increment.forEachCommit(repository, this::readCommit);
-      } catch (RuntimeException failure) {
-        if (!BackupChecker.isDamage(failure)) {
-          throw failure;
-        }
-        printDamageWarning(failure);
-      }
-    }
-  }
-
-  private void readCommit(StoredCommit commit) {
+  void readCommit(StoredCommit commit) {
     for (StoredCommit.StoredVersion version : commit.versions()) {
-      if (version.oid() == ACCESS_POLICY_OID && commit.tid() > targetTid) {
+      if (version.oid() == ACCESS_POLICY_OID && commit.tid() > targetTid && !isOidClaimed()) {
         laterPoliciesByTid.put(commit.tid(), AccessPolicy.decodeEnvelope(version.envelope()));
       }
     }
@@ -120,7 +99,7 @@ final class PolicyRestorer {
     return AccessPolicy.decodeEnvelope(store.load(ACCESS_POLICY_OID, tid).envelope());
   }
 
-  private static void printDamageWarning(RuntimeException damage) {
+  static void printDamageWarning(RuntimeException damage) {
     System.err.println(
         "Warning: a change of the access policy may be missing, so check 'tidemark access list': "
             + Text.escape(String.valueOf(damage.getMessage())));

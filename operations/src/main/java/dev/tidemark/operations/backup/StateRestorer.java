@@ -61,6 +61,7 @@ final class StateRestorer {
   private final long targetTid;
   private final RestoreCounter counter;
   private final PolicyRestorer policies;
+  private final LaterObjects laterObjects;
 
   /** Every replay up to the target from an older base would need that increment too. */
   private boolean hasDamagedIncrement;
@@ -76,7 +77,8 @@ final class StateRestorer {
     this.manifest = manifest;
     this.targetTid = targetTid;
     counter = new RestoreCounter(repository.getStorage());
-    policies = new PolicyRestorer(repository, manifest, targetTid);
+    policies = new PolicyRestorer(manifest, targetTid);
+    laterObjects = new LaterObjects(targetTid);
   }
 
   RestoreCounter getCounter() {
@@ -87,11 +89,13 @@ final class StateRestorer {
   RestoredStore restoreInto(StateDirectory state) throws IOException {
     RestoredStore store = restoreStore(state);
     checkTargetIsNotAbandoned(store.base(), store.checkpoint());
+    readLaterIncrements();
+    Path objects = state.getObjectsDirectory();
     state.startNewCluster(
-        store.checkpoint(),
+        store.checkpoint().withAbandonedOids(laterObjects.findAbandonedOids(objects)),
         new DataEnd(
             targetTid,
-            policies.restrictPolicy(state.getObjectsDirectory(), store.lastCommitTid()),
+            policies.restrictPolicy(objects, store.lastCommitTid()),
             manifest.position().tid(),
             manifest.nextOid(),
             Instant.EPOCH.plus(manifest.updateTimeMicros(), ChronoUnit.MICROS),
@@ -155,6 +159,7 @@ final class StateRestorer {
       long startNanos = System.nanoTime();
       if (targetTid < store.getLastTid()) {
         policies.readBase(store);
+        laterObjects.readBase(store);
         store.rewindTo(targetTid);
       } else if (targetTid > store.getLastTid() && !increments.isEmpty()) {
         checkTargetIsExact(increments.getLast(), store.getLastTid());
@@ -171,6 +176,25 @@ final class StateRestorer {
             : StoreVerifier.inspectStore(objects, () -> {});
     return new RestoredStore(
         base, checkpoint, lastTid, replayedBytes, replayTime, report.damagedOids());
+  }
+
+  /** A damaged increment may be the reason for the earlier target, so it must not prevent it. */
+  private void readLaterIncrements() throws IOException {
+    for (Increment increment : manifest.readIncrements(repository, targetTid)) {
+      try {
+        increment.forEachCommit(
+            repository,
+            commit -> {
+              policies.readCommit(commit);
+              laterObjects.readCommit(commit);
+            });
+      } catch (RuntimeException failure) {
+        if (!BackupChecker.isDamage(failure)) {
+          throw failure;
+        }
+        PolicyRestorer.printDamageWarning(failure);
+      }
+    }
   }
 
   private long replayIncrements(SegmentObjectStore store, List<Increment> increments)

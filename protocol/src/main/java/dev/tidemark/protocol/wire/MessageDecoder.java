@@ -315,7 +315,8 @@ final class MessageDecoder {
         undoneTids,
         tagged.getLong(Tag.CLIENT_MICROS, 0),
         tagged.getString(Tag.WRITER),
-        tagged.getString(Tag.WRITER_KEY_ID));
+        tagged.getString(Tag.WRITER_KEY_ID),
+        tagged.getLong(Tag.LOGGED_LOCKS_ID, 0));
   }
 
   private static List<MapKey> decodeMapKeys(FieldReader in) {

@@ -290,6 +290,7 @@ final class MessageEncoder {
     out.putLong(vote.reservationId()).putBoolean(vote.batch()).putBoolean(vote.finish());
     out.putLongs(vote.undoneTids());
     TaggedFields.putLong(out, Tag.CLIENT_MICROS, vote.clientMicros(), 0);
+    TaggedFields.putLong(out, Tag.LOGGED_LOCKS_ID, vote.loggedLocksId(), 0);
     if (!vote.writer().isEmpty()) {
       TaggedFields.putString(out, Tag.WRITER, vote.writer());
     }

@@ -38,7 +38,8 @@ final class TaggedFields {
     HORIZON_TID,
     BACKWARD_STEPS,
     CONTENDED,
-    PREFERRED_SERVER
+    PREFERRED_SERVER,
+    LOGGED_LOCKS_ID
   }
 
   private static final Tag[] TAGS = Tag.values();

@@ -206,6 +206,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
     oidIssuer.startAt(state.getNextOid());
     conflictIndex.startAfter(state.getLastTid());
+    votes.start();
     List<Member> members = context.environment().log().getMembers();
     state
         .getHeapBytesByMemberId()
@@ -225,7 +226,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   /** After the fence is applied, the change log's answer can never change (P7). */
   private void queryOutcome(CommitId commitId, Consumer<PrimaryReply> reply) {
-    votes.abort(commitId);
+    votes.cancel(commitId);
     Runnable search = () -> reply.accept(findOutcome(commitId));
     fences.fenceCommit(commitId, () -> context.catchUpExecutor().execute(search), reply);
   }

@@ -23,6 +23,7 @@ import dev.tidemark.server.commit.validation.GrantValidation;
 import dev.tidemark.server.commit.validation.RecentKeys;
 import dev.tidemark.server.commit.validation.RunWrites;
 import dev.tidemark.server.state.Command;
+import dev.tidemark.server.state.LoggedLocks;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -50,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  * current TIDs of its objects in the store, however many commits are in flight. Its {@link
  * Admission} is suspended while it waits for locks or for its finish.
  *
+ * <p>One of the {@link LoggedVotes} is logging between its validation and its grant.
+ *
  * <p>A standby can apply an entry before the primary does. A vote with such a snapshot is admitted
  * only once the primary has applied it too, because its locks depend on the stored objects' kinds.
  */
@@ -60,6 +63,7 @@ final class Votes {
   private final AdmissionQueue admissionQueue;
   private final ConflictIndex conflictIndex;
   private final LockTable lockTable;
+  private final LoggedVotes loggedVotes;
   private final MapHandovers handovers;
   private final Reservations reservations;
   private final VoteResources resources;
@@ -91,6 +95,7 @@ final class Votes {
     this.reservations = reservations;
     this.resources = resources;
     this.lockTable = conflictIndex.getLockTable();
+    this.loggedVotes = new LoggedVotes(context, proposer, lockTable);
     this.expiryRefusal =
         new Refused(
             ErrorCode.VOTE_EXPIRED,
@@ -102,6 +107,11 @@ final class Votes {
     this.waitTimeoutNanos =
         Math.max(
             context.settings().voteTimeout().toNanos(), Limits.MIN_LOCK_WAIT_TIMEOUT.toNanos());
+  }
+
+  /** Call it once the term's epoch is applied, before any vote. */
+  void start() {
+    loggedVotes.restoreLocks();
   }
 
   /** Takes over {@code request}, whose header is {@code vote}. */
@@ -118,7 +128,7 @@ final class Votes {
     }
     PendingCommit commit = new PendingCommit(vote, request, reply);
     commits.put(vote.commitId(), commit);
-    if (reservations.isGranted(vote.reservationId())) {
+    if (reservations.isGranted(vote.reservationId()) || loggedVotes.hasLocks(vote)) {
       commit.admission.markLockHolder();
     }
     if (context.hasApplied(vote.snapshotTid())) {
@@ -164,12 +174,22 @@ final class Votes {
     }
   }
 
-  /** Ends a granted or waiting vote. One that is being validated or finished ends by itself. */
+  /** Like {@link #cancel}, and releases the vote's logged locks, also if the vote was lost. */
   void abort(CommitId commitId) {
+    PendingCommit commit = commits.get(commitId);
+    if (commit != null) {
+      commit.mayBeRepeated = false;
+    }
+    cancel(commitId);
+    loggedVotes.abortLostVote(commitId);
+  }
+
+  /** Ends a granted or waiting vote. One that is being validated or finished ends by itself. */
+  void cancel(CommitId commitId) {
     PendingCommit commit = commits.get(commitId);
     if (commit != null && commit.stage == Stage.GRANTED) {
       commit.release();
-    } else if (commit != null && commit.isWaiting()) {
+    } else if (commit != null && (commit.isWaiting() || commit.stage == Stage.LOGGING)) {
       commit.withdraw();
     }
   }
@@ -199,6 +219,7 @@ final class Votes {
   /** Refuses the open requests. The proposer answers the proposed commits. */
   void close(Refused refusal) {
     handovers.close();
+    loggedVotes.close();
     for (PendingCommit commit : commits.values()) {
       if (commit.isUndecided() || commit.stage == Stage.FINISHING) {
         commit.reply.accept(refusal);
@@ -235,6 +256,7 @@ final class Votes {
     /** Has its locks, and waits for heap. */
     LOCKED,
     VALIDATING,
+    LOGGING,
     GRANTED,
     /** Has its finish, and waits for heap. */
     FINISHING,
@@ -255,6 +277,9 @@ final class Votes {
     LockTable.@Nullable Request lockRequest;
     RecentKeys.@Nullable Pin keyPin;
     boolean hasReservation;
+
+    /** Whether its logged locks, if any, outlast it. */
+    boolean mayBeRepeated = true;
 
     /** Empty before the validation. */
     List<RunWrites.CountedWrite> runWrites = List.of();
@@ -300,7 +325,7 @@ final class Votes {
     }
 
     boolean isUndecided() {
-      return isWaiting() || stage == Stage.VALIDATING;
+      return isWaiting() || stage == Stage.VALIDATING || stage == Stage.LOGGING;
     }
 
     @Override
@@ -333,8 +358,15 @@ final class Votes {
         stage = Stage.LOCKING;
         LockTable.Request request =
             new LockTable.Request(admission.getLocks(), false, this::onGranted, this::onBlocked);
+        LockTable.Request lostLocks = loggedVotes.takeOverLocks(header, Votes.this::cancel);
         lockRequest = request;
-        if (reserved == null) {
+        if (lostLocks != null) {
+          hasReservation = true;
+          lockTable.replace(lostLocks, request);
+          if (reserved != null) {
+            lockTable.release(reserved.locks());
+          }
+        } else if (reserved == null) {
           lockTable.acquire(request);
         } else {
           lockTable.replace(reserved.locks(), request);
@@ -492,6 +524,7 @@ final class Votes {
     }
 
     private void reject(PrimaryReply rejection) {
+      mayBeRepeated = false;
       if (rejection instanceof Conflict conflict) {
         context.counters().conflicts.increment();
         context.counters().cacheFaults.add(conflict.cacheFault() ? 1 : 0);
@@ -525,11 +558,23 @@ final class Votes {
                     .formatted(TimeUnit.NANOSECONDS.toMillis(waitedNanos))));
         return;
       }
+      LoggedLocks locks = loggedVotes.selectLocks(header, admission);
       if (!suspendUnlessRefused()) {
         return;
       }
-      stage = Stage.GRANTED;
+      stage = Stage.LOGGING;
+      if (locks == null) {
+        completeGrant();
+      } else {
+        loggedVotes.logLocks(locks, this::completeGrant);
+      }
+    }
 
+    private void completeGrant() {
+      if (stage != Stage.LOGGING) {
+        return;
+      }
+      stage = Stage.GRANTED;
       long nowNanos = context.scheduler().getNanos();
       maxExpiryNanos = nowNanos + Limits.MAX_VOTE_DURATION.toNanos();
       Voted voted = restartTimeout();
@@ -648,6 +693,7 @@ final class Votes {
     }
 
     private void end(PrimaryReply outcome) {
+      mayBeRepeated &= !(outcome instanceof Saved);
       reply.accept(outcome);
       release();
     }
@@ -664,7 +710,7 @@ final class Votes {
       conflictIndex.getRecentKeys().unpin(keyPin);
       conflictIndex.getRecentKeys().unpin(snapshotPin);
       if (lockRequest != null) {
-        lockTable.release(lockRequest);
+        loggedVotes.endVote(header, lockRequest, mayBeRepeated);
       }
       admission.release();
     }
@@ -704,6 +750,7 @@ final class Votes {
     if (remainingNanos > 0) {
       scheduleExpiry(commitId, remainingNanos);
     } else {
+      commit.mayBeRepeated &= commit.expiryNanos != commit.maxExpiryNanos;
       commit.release();
     }
   }

@@ -8,6 +8,7 @@ import dev.tidemark.replication.LogPosition;
 import dev.tidemark.storage.DamagedRecordException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -27,13 +28,16 @@ import java.util.zip.CRC32C;
  * count:4 (clusterId:16 lastSharedTid:8 successorStartTid:8 skippedOids:16) ...   ancestors
  * count:4 (nextOid:8 ageMillis:8) ...                       OID history
  * maxMicros:8 disputedMicros:8 count:4 (lastTid:8 fromMicros:8 toMicros:8) ...    clock history
+ * count:4 {@link LoggedLocks} ...
+ * count:4 (firstOid:8 endOid:8) ...                         abandoned OIDs
  * (memberId:4 heapBytes:8) ...                              up to the last two fields
  * lastUnalignedTid:8  commitCount:8
  * </pre>
  *
  * Version 1 ends after the timeline. Only it has the {@code restored} flag. Version 2 has no {@code
- * formatLevel} and no OID history, and may end after the ancestors. Version 3 has no clock history,
- * and is written below format level 4. A later version must keep the first three fields.
+ * formatLevel} and no OID history, and may end after the ancestors. Version 3 lacks the three lists
+ * after that history, and is written below format level 4 unless a restore has abandoned OIDs. A
+ * later version must keep the first three fields.
  */
 public final class CheckpointCodec {
   private static final int VERSION = 4;
@@ -47,19 +51,23 @@ public final class CheckpointCodec {
   public static byte[] encode(ReplicatedState state) {
     List<Timeline.Sample> samples = state.timeline.samples();
     List<OidHistory.Sample> oidSamples = state.oidHistory.samples();
-    boolean hasClock = state.formatLevel >= FormatLevels.RELEASE_0_5;
+    List<OidRange> abandonedRanges = state.abandonedOids.ranges();
+    boolean isVersion4 =
+        state.formatLevel >= FormatLevels.RELEASE_0_5 || !abandonedRanges.isEmpty();
     ByteBuffer out =
         ByteBuffer.allocate(
             FIXED_BYTES
                 + 44
-                + (hasClock ? 20 + 24 * state.clockHistory.steps().size() : 0)
+                + (isVersion4 ? 28 + 24 * state.clockHistory.steps().size() : 0)
+                + state.listLoggedLocks().stream().mapToInt(LoggedLocks::getEncodedBytes).sum()
+                + 16 * abandonedRanges.size()
                 + 16 * oidSamples.size()
                 + 48 * state.identity.ancestors().size()
                 + 32 * state.epochs.size()
                 + 24 * state.fences.size()
                 + 16 * samples.size()
                 + 12 * state.heapBytesByMemberId.size());
-    out.putInt(0).putInt(hasClock ? VERSION : VERSION_WITHOUT_CLOCK).putInt(state.formatLevel);
+    out.putInt(0).putInt(isVersion4 ? VERSION : VERSION_WITHOUT_CLOCK).putInt(state.formatLevel);
     EntryCodec.putUuid(out, state.getDatabaseId());
     out.putLong(state.position.term()).putLong(state.position.index());
     out.putLong(state.term).putLong(state.nextSequence);
@@ -77,8 +85,13 @@ public final class CheckpointCodec {
     putIdentity(out, state.identity);
     out.putInt(oidSamples.size());
     oidSamples.forEach(sample -> out.putLong(sample.nextOid()).putLong(sample.ageMillis()));
-    if (hasClock) {
+    if (isVersion4) {
       putClockHistory(out, state.clockHistory);
+      out.putInt(state.listLoggedLocks().size());
+      state.listLoggedLocks().forEach(locks -> locks.encode(out));
+      out.putInt(abandonedRanges.size());
+      abandonedRanges.forEach(
+          range -> out.putLong(range.firstOid()).putLong(range.endOidExclusive()));
     }
     state.heapBytesByMemberId.forEach((id, heapBytes) -> out.putInt(id).putLong(heapBytes));
     out.putLong(state.lastUnalignedTid).putLong(state.commitCount);
@@ -128,6 +141,12 @@ public final class CheckpointCodec {
     }
     if (version > VERSION_WITHOUT_CLOCK) {
       state.clockHistory = getClockHistory(in);
+      state.loggedLocksByCommitId = new LinkedHashMap<>();
+      for (LoggedLocks locks : getList(in, () -> LoggedLocks.decode(in))) {
+        state.loggedLocksByCommitId.put(locks.commitId(), locks);
+      }
+      state.abandonedOids =
+          new AbandonedOids(getList(in, () -> new OidRange(in.getLong(), in.getLong())));
     }
     state.heapBytesByMemberId = new TreeMap<>();
     int trailerBytes = version > VERSION_WITHOUT_LEVEL ? 2 * Long.BYTES : Long.BYTES;

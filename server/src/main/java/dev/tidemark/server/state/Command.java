@@ -38,6 +38,15 @@ public sealed interface Command {
   /** Prevents {@code commitId} from committing later. */
   record Fence(CommitId commitId) implements Command {}
 
+  /**
+   * Replaces the logged locks with the same ID. The commit of their vote removes them. It needs
+   * {@link FormatLevels#RELEASE_0_5}, as does {@link ReleaseLocks}.
+   */
+  record LogLocks(LoggedLocks locks) implements Command {}
+
+  /** Removes the logged locks {@code id}, if they exist. */
+  record ReleaseLocks(long id) implements Command {}
+
   /** Marks the OIDs below {@code nextOid} as issued. Only logs of version 0.1 have it. */
   record IssueOids(long nextOid) implements Command {}
 

@@ -42,6 +42,8 @@ public final class EntryCodec {
   private static final byte RAISE_FORMAT_LEVEL = 11;
   private static final byte START_OID_HISTORY = 12;
   private static final byte START_CLUSTER = 13;
+  private static final byte LOG_LOCKS = 14;
+  private static final byte RELEASE_LOCKS = 15;
 
   /**
    * In release 0.3, the {@code memberId} that stood for the heap of member 0. The others descend
@@ -89,7 +91,8 @@ public final class EntryCodec {
           case Command.CommitStaged commit ->
               Long.BYTES + COMMIT_ID_BYTES + getSize(commit.record());
           case Command.Fence _ -> COMMIT_ID_BYTES;
-          case Command.IssueOids _, Command.StartOidHistory _ -> Long.BYTES;
+          case Command.LogLocks(LoggedLocks locks) -> locks.getEncodedBytes();
+          case Command.IssueOids _, Command.StartOidHistory _, Command.ReleaseLocks _ -> Long.BYTES;
           case Command.RaiseFormatLevel _ -> Integer.BYTES;
           case Command.Confirm _, Command.RecordHeap _, Command.AllocateOids _ ->
               Integer.BYTES + Long.BYTES;
@@ -135,6 +138,8 @@ public final class EntryCodec {
         putRecord(out, record);
       }
       case Command.Fence(CommitId commitId) -> putCommitId(out.put(FENCE), commitId);
+      case Command.LogLocks(LoggedLocks locks) -> locks.encode(out.put(LOG_LOCKS));
+      case Command.ReleaseLocks(long id) -> out.put(RELEASE_LOCKS).putLong(id);
       case Command.StartOidHistory(long nextOid) -> out.put(START_OID_HISTORY).putLong(nextOid);
       case Command.IssueOids(long nextOid) -> out.put(ISSUE_OIDS).putLong(nextOid);
       case Command.AllocateOids(int count, long minimumOid) ->
@@ -161,6 +166,8 @@ public final class EntryCodec {
       case COMMIT_STAGED ->
           new Command.CommitStaged(in.getLong(), getCommitId(in), getRecord(in, version));
       case FENCE -> new Command.Fence(getCommitId(in));
+      case LOG_LOCKS -> new Command.LogLocks(LoggedLocks.decode(in));
+      case RELEASE_LOCKS -> new Command.ReleaseLocks(in.getLong());
       case START_OID_HISTORY -> new Command.StartOidHistory(in.getLong());
       case ISSUE_OIDS -> new Command.IssueOids(in.getLong());
       case ALLOCATE_OIDS -> new Command.AllocateOids(in.getInt(), in.getLong());

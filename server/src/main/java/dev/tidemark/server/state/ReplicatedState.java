@@ -14,6 +14,7 @@ import dev.tidemark.protocol.OidRange;
 import dev.tidemark.replication.LogPosition;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,8 @@ public final class ReplicatedState {
   ClockHistory clockHistory = ClockHistory.EMPTY;
 
   Map<Integer, Long> heapBytesByMemberId = Map.of();
+  Map<CommitId, LoggedLocks> loggedLocksByCommitId = Map.of();
+  AbandonedOids abandonedOids = AbandonedOids.NONE;
 
   ReplicatedState(ClusterIdentity identity) {
     this.identity = identity;
@@ -94,6 +97,7 @@ public final class ReplicatedState {
     successor.horizonTid = startTid;
     successor.commitFloorTid = startTid;
     successor.fences = Set.of();
+    successor.loggedLocksByCommitId = Map.of();
     successor.timeline = Timeline.EMPTY;
     successor.clockHistory = ClockHistory.EMPTY;
     return successor;
@@ -129,7 +133,28 @@ public final class ReplicatedState {
     copy.oidHistory = oidHistory;
     copy.clockHistory = clockHistory;
     copy.heapBytesByMemberId = heapBytesByMemberId;
+    copy.loggedLocksByCommitId = loggedLocksByCommitId;
+    copy.abandonedOids = abandonedOids;
     return copy;
+  }
+
+  /** Returns this state with {@code addedOids} abandoned too, for a restore's successor. */
+  public ReplicatedState withAbandonedOids(AbandonedOids addedOids) {
+    ReplicatedState copy = copy();
+    copy.abandonedOids = abandonedOids.addOids(addedOids);
+    return copy;
+  }
+
+  public AbandonedOids getAbandonedOids() {
+    return abandonedOids;
+  }
+
+  public Collection<LoggedLocks> listLoggedLocks() {
+    return loggedLocksByCommitId.values();
+  }
+
+  public @Nullable LoggedLocks findLoggedLocks(CommitId commitId) {
+    return loggedLocksByCommitId.get(commitId);
   }
 
   /** Returns the heap size that each present or former member reported last. */

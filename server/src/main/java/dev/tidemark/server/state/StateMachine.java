@@ -16,6 +16,7 @@ import dev.tidemark.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -212,6 +213,11 @@ public final class StateMachine {
         return applyCommand(next, takeStagedCommit(staged));
       }
       case Command.Fence(CommitId commitId) -> getMutableFences(next).add(commitId);
+      case Command.LogLocks(LoggedLocks locks) -> {
+        removeLoggedLocks(next, locks.id());
+        next.loggedLocksByCommitId.put(locks.commitId(), locks);
+      }
+      case Command.ReleaseLocks(long id) -> removeLoggedLocks(next, id);
       case Command.IssueOids(long nextOid) -> next.nextOid = Math.max(next.nextOid, nextOid);
       case Command.AllocateOids(int count, long minimumOid) -> {
         long firstOid = Math.max(next.nextOid, minimumOid);
@@ -265,6 +271,12 @@ public final class StateMachine {
     return next.fences;
   }
 
+  /** Leaves {@code next} with a map of its own. */
+  private static void removeLoggedLocks(ReplicatedState next, long id) {
+    next.loggedLocksByCommitId = new LinkedHashMap<>(next.loggedLocksByCommitId);
+    next.loggedLocksByCommitId.values().removeIf(locks -> locks.id() == id);
+  }
+
   private Command.Commit takeStagedCommit(Command.CommitStaged staged) {
     WritesDecoder parts = Objects.requireNonNull(stagedWrites);
     stagedWrites = null;
@@ -296,6 +308,10 @@ public final class StateMachine {
     if (next.formatLevel >= FormatLevels.RELEASE_0_5) {
       next.clockHistory =
           next.clockHistory.addCommit(next.lastCommitTid, changes.record().getTime());
+    }
+    LoggedLocks locks = next.findLoggedLocks(commit.commitId());
+    if (locks != null) {
+      removeLoggedLocks(next, locks.id());
     }
     next.lastCommitTid = tid;
     next.commitCount++;

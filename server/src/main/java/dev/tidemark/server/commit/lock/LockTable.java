@@ -30,8 +30,8 @@ public final class LockTable {
   /** The table never shrinks below this, or it would be rebuilt for each commit of many keys. */
   private static final int MIN_CAPACITY = 4096;
 
-  /** Added to the ticket of a granted reservation, so that its vote precedes every waiter. */
-  private static final long HOLDER_TICKET_OFFSET = Long.MIN_VALUE;
+  /** Set in the ticket of a granted request, so that its replacement precedes every waiter. */
+  private static final long HOLDER_TICKET_BIT = Long.MIN_VALUE;
 
   private static final LockSet NO_LOCKS = new LockSet(new long[0], new long[0], List.of());
 
@@ -234,13 +234,12 @@ public final class LockTable {
     }
   }
 
-  /** Swaps a reservation for its vote, with no grant to anyone in between. */
-  public void replace(Request reservation, Request vote) {
-    vote.reserving = true;
-    vote.ticket =
-        reservation.ticket + (reservation.state == State.GRANTED ? HOLDER_TICKET_OFFSET : 0);
-    dequeue(reservation);
-    enqueue(vote);
+  /** Swaps two requests, such as a reservation and its vote, with no other grant in between. */
+  public void replace(Request previous, Request next) {
+    next.reserving = true;
+    next.ticket = previous.ticket | (previous.state == State.GRANTED ? HOLDER_TICKET_BIT : 0);
+    dequeue(previous);
+    enqueue(next);
     grantCandidates();
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.server.commit.validation;
 
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.ImportMarker;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.MapKey;
 import dev.tidemark.protocol.Message.Conflict;
@@ -77,6 +78,12 @@ final class VoteValidation {
         return new Refused(ErrorCode.INVALID_REQUEST, "OID " + oid + " was never allocated");
       }
       long currentTid = store.getCurrentTid(oid);
+      if (currentTid == 0 && state.getAbandonedOids().containsOid(oid) && !continuesCopy()) {
+        return new Refused(
+            ErrorCode.INVALID_REQUEST,
+            "OID %s was allocated before a restore, to an object that was created after its target"
+                .formatted(oid));
+      }
       if (compareRead(oid, write.readTid(), Math.abs(currentTid)) && write.envelope() == null) {
         long referenceTid = recentCommits.findReferenceTid(oid);
         if (referenceTid > vote.snapshotTid()) {
@@ -178,6 +185,12 @@ final class VoteValidation {
     return kind.isRoot()
         ? null
         : new Refused(ErrorCode.INVALID_REQUEST, "Object " + rootOid + " is not the root of a map");
+  }
+
+  /** An import, or a ZODB copy with its state, creates the objects that a restore has removed. */
+  private boolean continuesCopy() {
+    return ImportMarker.isImportLabel(vote.label())
+        || vote.writes().getLast().oid() == Limits.CLIENT_STATE_OID;
   }
 
   /** Only an undo may write a deleted object (U1). */

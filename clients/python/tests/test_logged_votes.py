@@ -1,0 +1,69 @@
+"""A vote that is lost after another resource has committed keeps competitors waiting."""
+
+import json
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from helpers import Resource, open_connection, open_database, wait_until
+from test_blobs import CONTENT, read_blob
+from transaction.interfaces import TransientError
+from ZODB.blob import Blob
+
+
+def get_format_level(deployment):
+    status = deployment.run("status", "--servers", deployment.servers, "--format", "json")
+    return json.loads(status)["formatLevel"]
+
+
+def kill_agent(deployment):
+    deployment.restart_agent()
+
+
+def terminate_agent(deployment):
+    deployment.restart_agent(signal.SIGTERM)
+
+
+def kill_primary(deployment):
+    """The agent would repeat its vote before the competitor's."""
+    deployment.kill_agent()
+    deployment.kill_primary()
+    deployment.start_agent()
+
+
+def restart_server(deployment):
+    deployment.kill_agent()
+    deployment.stop_servers()
+    deployment.start_servers()
+    deployment.start_agent()
+
+
+@pytest.mark.parametrize(
+    "inject_fault", [kill_agent, terminate_agent, kill_primary, restart_server]
+)
+def test_competitor_does_not_overtake_a_lost_vote(create_deployment, inject_fault):
+    def compete():
+        manager, root = open_connection(database)
+        with manager as current:
+            root["order"] = "competitor"
+            current.join(Resource("0", on_vote=is_voting.set))
+
+    def pay_and_lose_vote():
+        inject_fault(deployment)
+        competitors.append(executor.submit(compete))
+        assert is_voting.wait(120)
+        # Without the logged locks, it commits once the lost vote has expired.
+        wait(competitors, timeout=2.5)
+
+    deployment = create_deployment(server_count=3 if inject_fault is kill_primary else 1)
+    wait_until(lambda: get_format_level(deployment) >= 4)
+    competitors, is_voting = [], threading.Event()
+    with open_database(deployment, timeout=120) as database, ThreadPoolExecutor() as executor:
+        manager, root = open_connection(database)
+        with manager as current:
+            root.update(order="paid", receipt=Blob(CONTENT))
+            current.join(Resource(on_finish=pay_and_lose_vote))
+        with pytest.raises(TransientError):
+            competitors[0].result()
+        assert (root["order"], read_blob(root["receipt"])) == ("paid", CONTENT)
