@@ -56,15 +56,12 @@ public interface ReadTransaction extends AutoCloseable {
    */
   List<ObjectVersion> loadVersionsWithin(long maxBytes, long... oids);
 
-  /** Loads the first of {@code oids}, and the next ones up to about {@code maxBytes}. */
-  default List<ObjectVersion> loadVersionPrefix(long maxBytes, long... oids) {
-    List<ObjectVersion> loaded = loadVersionsWithin(maxBytes, oids);
-    int count = 0;
-    while (count < loaded.size() && loaded.get(count).oid() == oids[count]) {
-      count++;
-    }
-    return count > 0 || oids.length == 0 ? loaded.subList(0, count) : loadVersions(oids[0]);
-  }
+  /**
+   * Loads the first of {@code oids}, and the next ones up to about {@code maxBytes}; only the last
+   * can exceed that. It transfers little more than it returns, so a scan can repeat it with all the
+   * remaining OIDs. More than 64 misses, or large ones, take a round trip for their sizes.
+   */
+  List<ObjectVersion> loadVersionPrefix(long maxBytes, long... oids);
 
   /** Passes the object's bytes to {@code reader} without copying them, and returns its result. */
   <R extends @Nullable Object> R read(long oid, ObjectReader<R> reader);

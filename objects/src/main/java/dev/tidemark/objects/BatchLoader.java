@@ -14,15 +14,11 @@ import java.util.Optional;
  * traffic keeps its cache entries and its share of the connection. One thread uses it at a time.
  */
 final class BatchLoader<T> {
-  private static final int TARGET_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCH_BYTES = 16 << 20;
-  private static final int MIN_BATCH_SIZE = 1;
-  private static final int MAX_BATCH_SIZE = 1024;
+  static final int BATCH_BYTES = 1 << 20;
 
   private final ObjectSnapshot snapshot;
   private final Class<T> type;
   private final TypeFilter filter;
-  private int batchSize = 4;
 
   BatchLoader(ObjectSnapshot snapshot, Class<T> type, TypeFilter filter) {
     this.type = type;
@@ -30,12 +26,9 @@ final class BatchLoader<T> {
     this.snapshot = snapshot;
   }
 
-  /** Returns how many OIDs the next batch should have, from the sizes of the last. */
-  int getBatchSize() {
-    return batchSize;
-  }
-
-  /** Lists the first objects in the range that are no chunks, and nothing only if it has none. */
+  /**
+   * Lists the first OIDs in the range that may be typed objects, and nothing only if it has none.
+   */
   static long[] listObjects(ObjectSnapshot snapshot, long firstOid, long endOid) {
     while (true) {
       long[] oids =
@@ -45,7 +38,7 @@ final class BatchLoader<T> {
               .listOids(snapshot.getSnapshotTid(), firstOid, endOid)
               .limit(Limits.MAX_REQUEST_OIDS)
               .toArray();
-      long[] objectOids = omitChunks(snapshot.unwrap(), oids);
+      long[] objectOids = selectTypedOids(snapshot.unwrap(), oids);
       if (objectOids.length > 0 || oids.length == 0) {
         return objectOids;
       }
@@ -53,27 +46,23 @@ final class BatchLoader<T> {
     }
   }
 
-  /** Returns {@code oids} without the chunks of blobs, which no reader of objects should load. */
-  static long[] omitChunks(ReadTransaction transaction, long[] oids) {
+  /** Returns those of {@code oids} that {@link #mayBeTyped}. */
+  static long[] selectTypedOids(ReadTransaction transaction, long[] oids) {
     return transaction.describeObjects(oids).stream()
-        .filter(object -> object.kind() != ObjectKind.BLOB_CHUNK)
+        .filter(BatchLoader::mayBeTyped)
         .mapToLong(ObjectDescription::oid)
         .toArray();
   }
 
-  /** Loads the first of {@code oids}, and the next ones as far as their sizes allow. */
+  /** Returns false for a blob's chunk and a map's node, which no reader of objects should load. */
+  static boolean mayBeTyped(ObjectDescription object) {
+    return object.kind().isObject() && object.kind() != ObjectKind.BLOB_CHUNK;
+  }
+
+  /** Loads the first of {@code oids}, and the next ones up to about {@link #BATCH_BYTES}. */
   List<ObjectVersion> loadPrefix(long[] oids) {
-    List<ObjectVersion> versions =
-        snapshot.readWithoutCacheAdmission(
-            () -> snapshot.unwrap().loadVersionPrefix(MAX_BATCH_BYTES, oids));
-    long totalBytes = 1;
-    for (ObjectVersion version : versions) {
-      byte[] data = version.data();
-      totalBytes += data == null ? 0 : data.length;
-    }
-    long fittingCount = (long) TARGET_BATCH_BYTES * versions.size() / totalBytes;
-    batchSize = Math.clamp(Math.min(fittingCount, 2L * batchSize), MIN_BATCH_SIZE, MAX_BATCH_SIZE);
-    return versions;
+    return snapshot.readWithoutCacheAdmission(
+        () -> snapshot.unwrap().loadVersionPrefix(BATCH_BYTES, oids));
   }
 
   /**

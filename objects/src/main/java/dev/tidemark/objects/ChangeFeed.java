@@ -3,15 +3,15 @@ package dev.tidemark.objects;
 import dev.tidemark.client.Change;
 import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.objects.value.TypeFilter;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.ObjectDescription;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +36,25 @@ public final class ChangeFeed<T> implements AutoCloseable {
     }
   }
 
+  /** Above this, an object that several commits have changed is loaded again. */
+  private static final int MAX_HANDLED_OIDS = 1 << 17;
+
   private final ObjectSnapshot snapshot;
   private final BatchLoader<T> loader;
   private final FeedRemovals<T> removals;
-  private final LongLinkedOpenHashSet pendingOids = new LongLinkedOpenHashSet();
+
+  /** The OIDs to return, in order, each with the position before the commit that queued it. */
+  private final Long2LongLinkedOpenHashMap pendingOids = new Long2LongLinkedOpenHashMap();
+
+  /** How many of the first {@link #pendingOids} are known to be worth loading. */
+  private int selectedCount;
+
+  /** The versions of the first {@link #pendingOids}. */
+  private final List<ObjectVersion> loadedVersions = new ArrayList<>();
+
+  /** The OIDs that an unread commit names again, each with the TID of the last such commit. */
+  private final Long2LongMap handledOids = new Long2LongOpenHashMap();
+
   private @Nullable Iterator<Change> changes;
 
   /** The last commit whose OIDs entered {@link #pendingOids}. */
@@ -63,30 +78,21 @@ public final class ChangeFeed<T> implements AutoCloseable {
    */
   public List<Item<T>> readBatch() {
     try (var _ = snapshot.enterCall()) {
-      List<Item<T>> items = new ArrayList<>();
+      List<Item<T>> items;
       do {
         if (pendingOids.isEmpty()) {
           queueChanges();
         }
-        long[] oids = pendingOids.longStream().limit(loader.getBatchSize()).toArray();
-        List<ObjectVersion> versions = loader.loadPrefix(oids);
-        Map<Long, Optional<T>> previousValues = removals.findRemovals(versions);
-        for (ObjectVersion version : versions) {
-          Optional<T> value = loader.decode(version);
-          Optional<T> previousValue = previousValues.get(version.oid());
-          if (value.isPresent() || previousValue != null) {
-            items.add(
-                new Item<>(
-                    new Ref<>(version.oid()),
-                    value,
-                    Objects.requireNonNullElse(previousValue, Optional.empty())));
-          }
+        if (selectedCount == 0) {
+          selectOids();
         }
-        versions.forEach(version -> pendingOids.remove(version.oid()));
-        if (pendingOids.isEmpty()) {
-          resumeTid = queuedTid;
+        if (loadedVersions.isEmpty()) {
+          loadedVersions.addAll(loader.loadPrefix(listPendingOids(selectedCount)));
         }
-      } while (items.isEmpty() && resumeTid < snapshot.getSnapshotTid());
+        items = takeItems();
+        resumeTid = pendingOids.isEmpty() ? queuedTid : pendingOids.get(pendingOids.firstLongKey());
+      } while (items.isEmpty()
+          && (!pendingOids.isEmpty() || resumeTid < snapshot.getSnapshotTid()));
       return items;
     }
   }
@@ -116,7 +122,7 @@ public final class ChangeFeed<T> implements AutoCloseable {
 
   /** Makes the feed return these objects first, before its position advances. */
   void queueOids(Collection<Long> oids) {
-    pendingOids.addAll(oids);
+    oids.forEach(oid -> pendingOids.putIfAbsent((long) oid, resumeTid));
   }
 
   private void queueChanges() {
@@ -126,17 +132,60 @@ public final class ChangeFeed<T> implements AutoCloseable {
             ? changes
             : snapshot.database.getClient().changesSince(queuedTid).iterator();
     changes = null; // An iterator that throws is not used again.
-    while (queuedTid < snapshotTid && pendingOids.size() < loader.getBatchSize()) {
+    while (queuedTid < snapshotTid && pendingOids.size() < Limits.MAX_REQUEST_OIDS) {
       Change change = iterator.hasNext() ? iterator.next() : null;
       if (change == null || change.tid() > snapshotTid) {
         queuedTid = snapshotTid;
       } else {
-        Arrays.stream(change.oids()).forEach(pendingOids::add);
+        for (long oid : change.oids()) {
+          if (!handledOids.containsKey(oid)) {
+            pendingOids.putIfAbsent(oid, queuedTid);
+          } else if (handledOids.get(oid) <= change.tid()) {
+            handledOids.remove(oid);
+          }
+        }
         queuedTid = change.tid();
       }
     }
     changes = iterator;
-    pendingOids.retainAll(
-        LongOpenHashSet.of(BatchLoader.omitChunks(snapshot.unwrap(), pendingOids.toLongArray())));
+  }
+
+  /** Removes the OIDs that cannot be typed objects from the first {@link #pendingOids}. */
+  private void selectOids() {
+    for (ObjectDescription object :
+        snapshot.unwrap().describeObjects(listPendingOids(Limits.MAX_REQUEST_OIDS))) {
+      if (object.startTid() > queuedTid && handledOids.size() < MAX_HANDLED_OIDS) {
+        handledOids.put(object.oid(), object.startTid());
+      }
+      if (BatchLoader.mayBeTyped(object)) {
+        selectedCount++;
+      } else {
+        pendingOids.remove(object.oid());
+      }
+    }
+  }
+
+  private long[] listPendingOids(int maxCount) {
+    return pendingOids.keySet().longStream().limit(maxCount).toArray();
+  }
+
+  /** Removes the first {@link #loadedVersions}, unless it throws, and returns their items. */
+  private List<Item<T>> takeItems() {
+    List<ObjectVersion> versions = removals.loadPrefix(loadedVersions);
+    List<Item<T>> items = new ArrayList<>();
+    for (ObjectVersion version : versions) {
+      loader
+          .decode(version)
+          .map(value -> new Item<>(new Ref<T>(version.oid()), Optional.of(value)))
+          .or(() -> removals.findRemoval(version))
+          .ifPresent(items::add);
+    }
+    for (ObjectVersion version : versions) {
+      pendingOids.remove(version.oid());
+      removals.releasePrevious(version.oid());
+    }
+    selectedCount -= versions.size();
+    loadedVersions.subList(0, versions.size()).clear();
+    return items;
   }
 }

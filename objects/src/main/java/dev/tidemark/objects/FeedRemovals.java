@@ -8,7 +8,6 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.objects.value.ObjectHeader;
 import dev.tidemark.objects.value.TypeFilter;
 import dev.tidemark.protocol.ErrorCode;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -18,13 +17,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Finds the objects that have left the type of a {@link ChangeFeed}, and their previous values. */
+/**
+ * Finds the objects that have left the type of a {@link ChangeFeed}, and holds about {@link
+ * BatchLoader#BATCH_BYTES} of their previous values.
+ */
 final class FeedRemovals<T> {
-  private static final int MAX_BATCH_BYTES = 16 << 20;
+  /** The version before a removal. {@code mayHaveType} is true if that version is unavailable. */
+  private record Previous<T>(boolean mayHaveType, Optional<T> value, int sizeBytes) {}
 
   private final TidemarkClient client;
   private final BatchLoader<T> loader;
   private final TypeFilter filter;
+  private final Map<Long, Previous<T>> previousByOid = new HashMap<>();
+  private long heldBytes;
 
   FeedRemovals(TidemarkClient client, BatchLoader<T> loader, TypeFilter filter) {
     this.client = client;
@@ -32,67 +37,100 @@ final class FeedRemovals<T> {
     this.filter = filter;
   }
 
-  /** Returns, by OID, those of {@code versions} that may have had the type and no longer do. */
-  Map<Long, Optional<T>> findRemovals(List<ObjectVersion> versions) {
-    Map<Long, Optional<T>> previousValues = new HashMap<>();
-    Map<Long, LongArrayList> oidsByTid = new HashMap<>();
-    LongArrayList retypedOids = new LongArrayList();
-    for (ObjectVersion version : versions) {
-      if (!version.exists()
-          || (!testHeader(version, filter::isSelected)
-              && testHeader(version, filter::wasSelected))) {
-        previousValues.put(version.oid(), Optional.empty());
-        oidsByTid.computeIfAbsent(version.startTid(), _ -> new LongArrayList()).add(version.oid());
-        if (version.exists()) {
-          retypedOids.add(version.oid());
+  /** Loads the previous values for the first of {@code versions}, and returns that prefix. */
+  List<ObjectVersion> loadPrefix(List<ObjectVersion> versions) {
+    for (int index = 0; index < versions.size(); index++) {
+      ObjectVersion version = versions.get(index);
+      if (needsPrevious(version)) {
+        if (index > 0 && heldBytes >= BatchLoader.BATCH_BYTES / 2) {
+          return versions.subList(0, index);
         }
+        loadPrevious(
+            version.startTid(),
+            versions.subList(index, versions.size()).stream()
+                .filter(other -> other.startTid() == version.startTid() && needsPrevious(other))
+                .mapToLong(ObjectVersion::oid)
+                .toArray());
       }
     }
-    oidsByTid.forEach((tid, oids) -> loadPreviousValues(tid, oids.toLongArray(), previousValues));
-    // An object's own header decides, since an undo may have restored it after a deletion.
-    retypedOids.forEach(oid -> previousValues.putIfAbsent(oid, Optional.empty()));
-    return previousValues;
+    return versions;
   }
 
-  private void loadPreviousValues(
-      long removalTid, long[] oids, Map<Long, Optional<T>> previousValues) {
+  /** Returns the item for a version of {@link #loadPrefix} that may have had the type. */
+  Optional<ChangeFeed.Item<T>> findRemoval(ObjectVersion version) {
+    Previous<T> previous = previousByOid.get(version.oid());
+    // An object's own header decides, since an undo may have restored it after a deletion.
+    return previous != null && (previous.mayHaveType() || version.exists())
+        ? Optional.of(
+            new ChangeFeed.Item<>(new Ref<>(version.oid()), Optional.empty(), previous.value()))
+        : Optional.empty();
+  }
+
+  void releasePrevious(long oid) {
+    Previous<T> previous = previousByOid.remove(oid);
+    heldBytes -= previous == null ? 0 : previous.sizeBytes();
+  }
+
+  private boolean needsPrevious(ObjectVersion version) {
+    return !previousByOid.containsKey(version.oid())
+        && (!version.exists()
+            || (!testHeader(version, filter::isSelected)
+                && testHeader(version, filter::wasSelected)));
+  }
+
+  /** Adds the previous version of the first of {@code oids}, and of the next ones that fit. */
+  private void loadPrevious(long removalTid, long[] oids) {
     if (removalTid == 0) {
+      addUnavailable(oids);
       return;
     }
     try (ReadTransaction past = client.beginAt(removalTid - 1)) {
       past.setCacheAdmission(false);
-      long[] objectOids = BatchLoader.omitChunks(past, oids);
-      LongSet keptOids = LongOpenHashSet.of(objectOids);
-      Arrays.stream(oids).filter(oid -> !keptOids.contains(oid)).forEach(previousValues::remove);
-      for (int start = 0; start < objectOids.length; ) {
-        List<ObjectVersion> versions =
-            past.loadVersionPrefix(
-                MAX_BATCH_BYTES, Arrays.copyOfRange(objectOids, start, objectOids.length));
-        versions.forEach(previous -> addPreviousValue(previous, previousValues));
-        start += versions.size();
+      long[] typedOids = BatchLoader.selectTypedOids(past, oids);
+      LongSet keptOids = LongOpenHashSet.of(typedOids);
+      Arrays.stream(oids)
+          .filter(oid -> !keptOids.contains(oid))
+          .forEach(oid -> addPrevious(oid, new Previous<>(false, Optional.empty(), 0)));
+      for (ObjectVersion previous :
+          past.loadVersionPrefix(BatchLoader.BATCH_BYTES - heldBytes, typedOids)) {
+        addPrevious(previous.oid(), decodePrevious(previous));
       }
     } catch (SnapshotTooOldException _) {
-      // The removals stay without a value.
+      addUnavailable(oids);
     } catch (RefusedException refusal) {
       if (refusal.getCode() != ErrorCode.DAMAGED_RECORD) {
         throw refusal;
       }
-      for (int index = 0; oids.length > 1 && index < oids.length; index++) {
-        loadPreviousValues(removalTid, new long[] {oids[index]}, previousValues);
+      if (oids.length == 1) {
+        addUnavailable(oids);
+      } else {
+        loadPrevious(removalTid, Arrays.copyOf(oids, oids.length / 2));
       }
     }
   }
 
-  private void addPreviousValue(ObjectVersion previous, Map<Long, Optional<T>> previousValues) {
+  private void addUnavailable(long[] oids) {
+    for (long oid : oids) {
+      addPrevious(oid, new Previous<>(true, Optional.empty(), 0));
+    }
+  }
+
+  private void addPrevious(long oid, Previous<T> previous) {
+    if (previousByOid.putIfAbsent(oid, previous) == null) {
+      heldBytes += previous.sizeBytes();
+    }
+  }
+
+  private Previous<T> decodePrevious(ObjectVersion previous) {
+    byte[] data = previous.data();
     try {
       Optional<T> value = loader.decode(previous);
-      if (value.isPresent()) {
-        previousValues.put(previous.oid(), value);
-      } else if (!testHeader(previous, filter::wasSelected)) {
-        previousValues.remove(previous.oid());
-      }
+      return value.isPresent() && data != null
+          ? new Previous<>(true, value, data.length)
+          : new Previous<>(testHeader(previous, filter::wasSelected), Optional.empty(), 0);
     } catch (SchemaException _) {
       // An unreadable object may have been deleted for that reason, and must not stop the feed.
+      return new Previous<>(true, Optional.empty(), 0);
     }
   }
 

@@ -63,6 +63,9 @@ public final class IndexQuery<T, K, V> {
   /** The members of a longer list are loaded in one stream afterwards, not a reply at a time. */
   private static final int MAX_FETCHED_MEMBERS = 256;
 
+  /** Bounds the members that are held at once only to compute their included values. */
+  private static final int MAX_LOADED_BYTES = 16 << 20;
+
   /** The kinds of condition on the key, from the least to the most selective. */
   private enum Condition {
     NONE,
@@ -734,14 +737,18 @@ public final class IndexQuery<T, K, V> {
         oids.add(readOid(entry));
       }
     }
-    Iterator<ObjectVersion> members =
-        oids.isEmpty()
-            ? Collections.emptyIterator()
-            : snapshot.unwrap().loadVersions(oids.toLongArray()).iterator();
+    List<byte[]> computedValues = new ArrayList<>(oids.size());
+    while (computedValues.size() < oids.size()) {
+      long[] remainingOids = oids.subList(computedValues.size(), oids.size()).toLongArray();
+      for (ObjectVersion member :
+          snapshot.unwrap().loadVersionPrefix(MAX_LOADED_BYTES, remainingOids)) {
+        computedValues.add(computeIncludedValue(member));
+      }
+    }
+    Iterator<byte[]> computed = computedValues.iterator();
     List<V> values = new ArrayList<>(entries.size());
     for (TreeEntry entry : entries) {
-      byte[] value =
-          entry.value().length == 0 ? computeIncludedValue(members.next()) : entry.value();
+      byte[] value = entry.value().length == 0 ? computed.next() : entry.value();
       values.add((V) (value.length == 0 ? null : codec.decode(value)));
     }
     return values;

@@ -83,13 +83,10 @@ record MemberKeyCounter(ObjectSnapshot snapshot, CollectionVersion collection, S
     NavigableMap<byte[], Long> countsByKey = new TreeMap<>(Arrays::compareUnsigned);
     long totalBytes = 0;
     for (int start = 0; start < oids.length; ) {
-      // A load transfers even what exceeds its limit, so the sizes so far bound each batch.
-      long batchSize = Math.min(7L * start, MAX_BATCH_BYTES * start / (totalBytes + 1));
-      int end = (int) Math.min(oids.length, start + 1 + batchSize);
       List<ObjectVersion> members =
           snapshot
               .unwrap()
-              .loadVersionPrefix(MAX_BATCH_BYTES, Arrays.copyOfRange(oids, start, end));
+              .loadVersionPrefix(MAX_BATCH_BYTES, Arrays.copyOfRange(oids, start, oids.length));
       for (ObjectVersion member : members) {
         byte[] data = member.data();
         if (data == null) {

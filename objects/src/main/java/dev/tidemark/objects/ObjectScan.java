@@ -79,15 +79,14 @@ public final class ObjectScan<T> implements AutoCloseable {
     }
   }
 
-  /** Returns the OIDs of the next batch, or none if the rest of the range has no object. */
+  /** Returns the next OIDs, or none if the rest of the range has no object. */
   private long[] listNextOids() {
     if (listedIndex == listedOids.length) {
       listedOids =
           BatchLoader.listObjects(snapshot, position.nextOid(), position.endOidExclusive());
       listedIndex = 0;
     }
-    return Arrays.copyOfRange(
-        listedOids, listedIndex, Math.min(listedIndex + loader.getBatchSize(), listedOids.length));
+    return Arrays.copyOfRange(listedOids, listedIndex, listedOids.length);
   }
 
   /** Returns the position after the last returned batch. */

@@ -45,6 +45,11 @@ final class TestDatabase implements BeforeAllCallback, AfterEachCallback, AfterA
 
   /** Prepares a JVM whose arguments are the server's address and {@code argument}. */
   ProcessBuilder createClientProcess(Class<?> mainClass, String maxHeap, String argument) {
+    return createClientProcess(server, mainClass, maxHeap, argument);
+  }
+
+  static ProcessBuilder createClientProcess(
+      EmbeddedServer server, Class<?> mainClass, String maxHeap, String argument) {
     return new ProcessBuilder(
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
         "-Xmx" + maxHeap,

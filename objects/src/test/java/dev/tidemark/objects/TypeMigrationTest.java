@@ -297,7 +297,7 @@ class TypeMigrationTest {
     MigrationReport report = database.migrateTypes();
 
     long rootOid = readAs(Graph.class, graphOid).edges().handle.rootOid();
-    assertThat(report.failureCount()).as("the object, the leaf and its map").isEqualTo(3);
+    assertThat(report.failureCount()).as("the object and the map").isEqualTo(2);
     assertThat(report.failures().getFirst()).contains("object " + damagedOid, "DAMAGED_RECORD");
     assertThat(report.failures().getLast()).contains("collection " + rootOid, "DAMAGED_RECORD");
     assertThat(readAs(User.class, firstOid)).isEqualTo(USER);

@@ -47,6 +47,7 @@ class BlockingReadTransaction implements InternalReadTransaction {
   final CallGuard callGuard = new CallGuard();
   private final Snapshot snapshot;
   private @Nullable ReadAhead readAhead;
+  private @Nullable PrefixLoader prefixLoader;
   private @Nullable TransactionAdmission admission;
 
   private final TransactionMonitor monitor;
@@ -188,6 +189,16 @@ class BlockingReadTransaction implements InternalReadTransaction {
   }
 
   @Override
+  public List<ObjectVersion> loadVersionPrefix(long maxBytes, long... oids) {
+    try (var _ = enterCall()) {
+      awaitLease();
+      return getPrefixLoader().loadPrefix(maxBytes, oids).stream()
+          .map(this::toObjectVersion)
+          .toList();
+    }
+  }
+
+  @Override
   public long getStartTid(long oid) {
     try (var _ = enterCall()) {
       long startTid = snapshot.findCachedStartTid(oid);
@@ -229,6 +240,7 @@ class BlockingReadTransaction implements InternalReadTransaction {
                 oids, index, Math.min(oids.length, index + DescribeObjects.MAX_OIDS));
         objects.addAll(await(core.describeObjects(snapshot.getPoint(), batch)).objects());
       }
+      getPrefixLoader().recordSizes(objects);
       return objects;
     }
   }
@@ -376,6 +388,36 @@ class BlockingReadTransaction implements InternalReadTransaction {
               });
     }
     return readAhead;
+  }
+
+  private PrefixLoader getPrefixLoader() {
+    if (prefixLoader == null) {
+      prefixLoader =
+          new PrefixLoader(
+              new PrefixLoader.Source() {
+                @Override
+                public boolean isLocal(long oid) {
+                  return snapshot.isLocal(Limits.checkOid(oid));
+                }
+
+                @Override
+                public void preloadObjects(long[] oids) {
+                  preload(/* referenceDepth= */ 0, oids);
+                }
+
+                @Override
+                public List<ObjectDescription> describeObjects(long[] oids) {
+                  Arrays.stream(oids).forEach(Limits::checkOid);
+                  return BlockingReadTransaction.this.describeObjects(oids);
+                }
+
+                @Override
+                public Version[] loadStoredVersions(long[] oids) {
+                  return await(snapshot.loadWithin(Long.MAX_VALUE, oids));
+                }
+              });
+    }
+    return prefixLoader;
   }
 
   private <T extends @Nullable Object> T await(CompletableFuture<T> reply) {

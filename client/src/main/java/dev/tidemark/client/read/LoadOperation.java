@@ -68,6 +68,11 @@ public final class LoadOperation extends ReadOperation<Version[]> {
     return preload;
   }
 
+  /** The caller of a limited load expands only the versions that it keeps. */
+  boolean hasByteLimit() {
+    return !limit.equals(ByteLimit.NONE);
+  }
+
   boolean isAdmittedToCache() {
     return cacheAdmission;
   }

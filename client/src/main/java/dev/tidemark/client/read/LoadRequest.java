@@ -159,9 +159,10 @@ final class LoadRequest implements Link.ReplyHandler {
 
   /** A scan has many loads in flight; expanding them here, one at a time, bounds its memory. */
   private byte[] convertEnvelope(long oid, byte[] envelope) {
-    return owner.isAdmittedToCache()
-        ? session.cache.convertEnvelope(oid, envelope)
-        : Compression.expand(envelope);
+    if (owner.isAdmittedToCache()) {
+      return session.cache.convertEnvelope(oid, envelope);
+    }
+    return owner.hasByteLimit() ? envelope : Compression.expand(envelope);
   }
 
   private LoadFill findFill(long oid) {

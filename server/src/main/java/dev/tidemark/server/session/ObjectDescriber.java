@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.StoreReader;
 import dev.tidemark.storage.VersionPart;
+import dev.tidemark.tree.NodeLimits;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 
@@ -49,6 +50,9 @@ final class ObjectDescriber {
     long sizeBytes = store.estimateLoadBytes(oid, Long.MAX_VALUE);
     long currentTid = store.getCurrentTid(oid);
     if (Math.abs(currentTid) <= snapshotTid) {
+      if (sizeBytes == NodeLimits.MAX_NODE_BYTES && kind.isObject()) {
+        sizeBytes = measureDelta(store, oid, snapshotTid);
+      }
       return new ObjectDescription(
           oid, Math.abs(currentTid), kind, currentTid > 0 ? (int) Math.max(1, sizeBytes) : 0);
     }
@@ -63,5 +67,16 @@ final class ObjectDescriber {
         ? new ObjectDescription(oid, version.startTid(), ObjectKind.PLAIN, 0)
         : new ObjectDescription(
             oid, version.startTid(), Envelope.getKind(envelope), envelope.length);
+  }
+
+  /** The index has only an upper bound for a delta, which would make a client's batches small. */
+  private static int measureDelta(StoreReader store, long oid, long snapshotTid) {
+    try {
+      Version version = store.loadIfResident(oid, snapshotTid);
+      byte[] envelope = version == null ? null : version.envelope();
+      return envelope == null ? NodeLimits.MAX_NODE_BYTES : envelope.length;
+    } catch (DamagedRecordException | UncheckedIOException _) {
+      return NodeLimits.MAX_NODE_BYTES; // A load repairs or reports it.
+    }
   }
 }
