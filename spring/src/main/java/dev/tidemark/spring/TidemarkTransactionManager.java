@@ -5,6 +5,7 @@ import dev.tidemark.client.Isolation;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.client.internal.InternalClient;
 import dev.tidemark.client.internal.TransactionCaller;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.ObjectTransaction;
@@ -96,6 +97,11 @@ public final class TidemarkTransactionManager extends AbstractPlatformTransactio
                 + " Call it after the commit, or use REQUIRES_NEW");
       }
       applyIsolation(outer.transaction, definition);
+      // The client does not know a transaction from getTransaction as the thread's own.
+      return InternalClient.fromClient(database.getClient())
+          .callInTransaction(
+              outer.transaction.unwrap(),
+              () -> completeScope(getTransaction(definition), definition, callback));
     }
     return completeScope(getTransaction(definition), definition, callback);
   }

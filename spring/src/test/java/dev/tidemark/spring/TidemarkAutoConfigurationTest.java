@@ -391,6 +391,25 @@ class TidemarkAutoConfigurationTest {
   }
 
   @Test
+  void methodsThatJoinAnExplicitTransactionReadItsWrites() throws Exception {
+    PlatformTransactionManager manager = context.getBean(PlatformTransactionManager.class);
+    TransactionStatus status = manager.getTransaction(null);
+    try {
+      for (int index = 0; index < 2; index++) {
+        scopes.runRequired(
+            () -> transactions.getTransaction().set(count, new Count(readCount() + 1)));
+      }
+      scopes.runRequired(
+          () ->
+              assertThatThrownBy(() -> database.run(_ -> true))
+                  .hasMessageContaining("inside another run"));
+    } finally {
+      manager.commit(status);
+    }
+    assertThat(readCount()).isEqualTo(2);
+  }
+
+  @Test
   void anotherDatabaseKeepsTheUnqualifiedAnnotation() throws Exception {
     try (var both = startContext(Application.class, OtherDatabase.class)) {
       Scopes bothScopes = both.getBean(Scopes.class);

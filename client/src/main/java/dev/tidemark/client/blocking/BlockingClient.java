@@ -11,7 +11,6 @@ import dev.tidemark.client.Isolation;
 import dev.tidemark.client.Priority;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.Reservation;
-import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.TransactionFunction;
@@ -22,6 +21,7 @@ import dev.tidemark.client.core.ReservationPlan;
 import dev.tidemark.client.core.Snapshot;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.client.internal.CallerProgress;
+import dev.tidemark.client.internal.InternalClient;
 import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.client.session.OverloadLimiter;
 import dev.tidemark.client.session.SnapshotPoint;
@@ -49,7 +49,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds waiting to a {@link ClientCore}, and owns the resources under it. */
-public final class BlockingClient implements TidemarkClient {
+public final class BlockingClient implements InternalClient {
   /** The settings that only the blocking layer needs. */
   public record Options(
       Isolation isolation,
@@ -160,6 +160,13 @@ public final class BlockingClient implements TidemarkClient {
       return body.apply(runningAttempt.get());
     }
     return new TransactionRunner(core, options.retryTimeout(), monitor).read(this::beginRead, body);
+  }
+
+  @Override
+  public <R extends @Nullable Object> R callInTransaction(
+      Transaction transaction, Supplier<R> operation) {
+    return ScopedValue.where(runningAttempt, (BlockingTransaction) transaction)
+        .call(operation::get);
   }
 
   @Override
