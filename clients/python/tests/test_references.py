@@ -8,6 +8,9 @@ from BTrees.Length import Length
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
+from test_blobs import read_blob, write_blob
+from test_maintenance import undo_commit
+from ZODB.blob import Blob
 from ZODB.POSException import DanglingReferenceError
 from ZODB.utils import p64
 
@@ -54,3 +57,19 @@ def test_object_with_an_old_dangling_reference_stays_writable(deployment):
     with pytest.raises(subprocess.CalledProcessError) as failure:
         deployment.run("verify", "--servers", deployment.servers)
     assert failure.value.returncode == 4
+
+
+def test_undo_restores_a_blob_and_moves_a_dangling_reference_back(deployment):
+    with open_database(deployment) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root.update(first=PersistentMapping(), second=PersistentMapping(), file=Blob(b"old"))
+        with mock.patch("tidemark_zodb.conflicts.find_references", return_value=None):
+            root["first"]["missing"] = create_unstored_object(root._p_jar)
+            manager.commit()
+            root["second"]["missing"] = root["first"].pop("missing")
+            write_blob(root["file"], b"new")
+            manager.commit()
+        undo_commit(database, 0)
+        with manager:
+            assert (list(root["first"]), read_blob(root["file"])) == (["missing"], b"old")

@@ -9,7 +9,13 @@ from ZODB.utils import z64
 
 from tidemark_zodb.agent import NO_SNAPSHOT, Write
 from tidemark_zodb.pool import ConnectionPool
-from tidemark_zodb.records import IDENTITY, RecordTransform, encode_record, find_references
+from tidemark_zodb.records import (
+    IDENTITY,
+    RecordTransform,
+    encode_record,
+    find_blob_oid,
+    find_references,
+)
 from tidemark_zodb.revisions import Revision, RevisionReader, to_revision
 from tidemark_zodb.serials import MAX_TID, to_serial, to_tid
 
@@ -110,14 +116,17 @@ class WriteBuilder:
             if write.read_tid and (current := self.find_current(oid)):
                 accepted_oids.update(self.find_references(current.record) or ())
         for oid, write in writes.items():
+            blob_oid = find_blob_oid(write.stored_bytes or b"")
             for target in write.referenced_oids or ():
-                if target not in accepted_oids and self._is_dangling(target):
+                if target not in accepted_oids and self._is_dangling(target, target == blob_oid):
                     raise DanglingReferenceError(oid, target)
                 accepted_oids.add(target)
 
-    def _is_dangling(self, oid: bytes) -> bool:
+    def _is_dangling(self, oid: bytes, is_blob: bool) -> bool:
+        """The agent reports the bytes of an existing blob as an object that has never existed."""
         stored_bytes, start_tid, _ = self._revisions.load_version(oid, MAX_TID)
-        return stored_bytes is None and (start_tid > 0 or self.snapshot != NO_SNAPSHOT)
+        must_exist = self.snapshot != NO_SNAPSHOT and not is_blob
+        return stored_bytes is None and (start_tid > 0 or must_exist)
 
     def _find_base(self, oid: bytes, serial: bytes) -> Revision | None:
         if self.snapshot != NO_SNAPSHOT:
