@@ -6,10 +6,12 @@ from contextlib import closing
 import pytest
 import ZODB
 from BTrees.Length import Length
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from test_blobs import write_blob
 from ZODB.blob import Blob
+from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import StorageError
 from ZODB.serialize import referencesf
@@ -191,3 +193,20 @@ def test_pack_frees_those_of_replaced_revisions(deployment, pack_gc):
                 connection.root()["index"] = index
         database.pack()
         assert 50_000 < database.getSize() < 150_000
+
+
+@expected_failure(bug=1254, message="The record's user is lost")
+def test_record_that_cannot_be_parsed_keeps_them_after_a_restore(deployment):
+    with open_database(deployment) as database:
+        storage, commit = database.storage, TransactionMetaData(user="editor")
+        oid = storage.new_oid()
+        storage.tpc_begin(commit)
+        storage.store(oid, z64, b"encrypted", "", commit)
+        storage.tpc_vote(commit)
+        storage.tpc_finish(commit)
+        assert storage.history(oid)[0]["user_name"] == b"editor"
+    deployment.create_backup()
+    deployment.restore_backup()
+    deployment.restart_agent()
+    with open_database(deployment, timeout=60) as database:
+        assert database.storage.history(oid)[0]["user_name"], "The record's user is lost"
