@@ -107,8 +107,11 @@ record Checkpoint(
         long startTid = Varints.get(block);
         long tidCount = Varints.get(block);
         long endTid = tidCount == 0 ? Version.OPEN : startTid + tidCount;
-        index.put(new IndexEntry(oid, startTid, endTid, Varints.get(block)));
-        sketch.setFrequency(oid, (int) Varints.get(block));
+        IndexEntry entry = new IndexEntry(oid, startTid, endTid, Varints.get(block));
+        int frequency = (int) Varints.get(block);
+        if (index.tryPutInHashOrder(entry, entry.isOpen() && frequency > 1)) {
+          sketch.setFrequency(oid, frequency);
+        }
       }
     }
     return checkpoint;

@@ -24,6 +24,11 @@ final class RangeIndex {
   /** So a table gains at most one entry for this many slots while it is copied. */
   private static final int COPIED_SLOTS_PER_PUT = 64;
 
+  /**
+   * The entries by which a load in hash order may lead an even load; twice that for reused ones.
+   */
+  private static final int MAX_LEADING_ENTRIES = 64;
+
   private final int maxEntryCount;
   private final FrequencySketch sketch;
   private final BackgroundQueue background;
@@ -77,6 +82,24 @@ final class RangeIndex {
     if (copy != null) {
       copy.put(entry);
     }
+  }
+
+  /**
+   * Adds the next entry of another table's slots, unless the slots up to its home slot have their
+   * share of the capacity. More entries than fit would otherwise form one cluster at the table's
+   * start, which each {@link #put} probes to its end.
+   *
+   * @param reused whether to prefer {@code entry} to its neighbors
+   */
+  boolean tryPutInHashOrder(IndexEntry entry, boolean reused) {
+    long evenEntryCount =
+        (long) entryCapacity * table.getHomeSlot(entry.oid()) / table.getSlotCount();
+    boolean fits =
+        table.getEntryCount() - evenEntryCount < (reused ? 2L : 1L) * MAX_LEADING_ENTRIES;
+    if (fits) {
+      put(entry);
+    }
+    return fits;
   }
 
   void invalidate(long oid, long tid) {

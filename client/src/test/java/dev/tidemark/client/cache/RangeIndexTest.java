@@ -3,12 +3,17 @@ package dev.tidemark.client.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.Version;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RangeIndexTest {
   private static final int MAX_ENTRY_COUNT = 40_000;
@@ -66,6 +71,59 @@ final class RangeIndexTest {
     assertThat(oid).isGreaterThan(12_288 + slotCount / 128);
     assertThat(listEntries(index)).hasSize(maxEntryCount);
     index.clear();
+  }
+
+  /** Each insertion probes its cluster, so the longest one bounds the time of the recovery. */
+  @ParameterizedTest
+  @CsvSource({
+    "40000, 40000, 39700",
+    "20000, 40000, 19900",
+    "40000, 20000, 22000",
+    "80000, 40000, 40000"
+  })
+  void checkpointIsReadWithoutALongCluster(int maxEntryCount, int estimate, int minKeptCount)
+      throws IOException {
+    // Long entries make several blocks, between which the clusters are measured.
+    long tid = 1L << 60;
+    RangeIndex written = createIndex(MAX_ENTRY_COUNT);
+    for (long oid = 0; oid < MAX_ENTRY_COUNT; oid++) {
+      written.put(new IndexEntry(oid, tid, Version.OPEN, 8));
+    }
+    LogLayout layout = LogLayout.compute(1 << 20, 1 << 20);
+    LogState state = new LogState(0, 1 << 20, new long[0], new long[0]);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    new Checkpoint(TestVersions.createPosition(tid), null, layout, estimate, List.of(state, state))
+        .write(file, written.getTable(), new FrequencySketch(1 << 20));
+    RangeIndex index = createIndex(maxEntryCount);
+    int[] maxClusterLength = {0};
+
+    var _ =
+        Checkpoint.read(
+            new ByteArrayInputStream(file.toByteArray()) {
+              @Override
+              public synchronized int read(byte[] bytes, int offset, int length) {
+                maxClusterLength[0] = Math.max(maxClusterLength[0], findMaxClusterLength(index));
+                return super.read(bytes, offset, length);
+              }
+            },
+            layout,
+            index,
+            new FrequencySketch(1 << 20));
+
+    assertThat(maxClusterLength[0]).isLessThan(1000);
+    assertThat(index.getTable().getEntryCount()).isBetween(minKeptCount, maxEntryCount);
+    written.clear();
+    index.clear();
+  }
+
+  private static int findMaxClusterLength(RangeIndex index) {
+    int maxLength = 0;
+    int length = 0;
+    for (int slot = 0; slot < index.getTable().getSlotCount(); slot++) {
+      length = index.getTable().readSlot(slot) == null ? 0 : length + 1;
+      maxLength = Math.max(maxLength, length);
+    }
+    return maxLength;
   }
 
   private RangeIndex createIndex(int maxEntryCount) {
