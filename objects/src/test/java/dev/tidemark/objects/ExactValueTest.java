@@ -143,7 +143,7 @@ class ExactValueTest {
             () -> {
               for (Chain chain = new Chain(null); ; chain = new Chain(chain)) {
                 byte[] data = codec.encodeObject(chain, null).data();
-                assertThat(codec.decodeObject(1, data).valueCount()).isPositive();
+                assertThat(codec.decodeObject(1, data).overheadBytes()).isPositive();
               }
             })
         .isInstanceOf(SchemaException.class)

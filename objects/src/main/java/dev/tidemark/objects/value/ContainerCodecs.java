@@ -22,6 +22,11 @@ final class ContainerCodecs {
   private static final Set<Class<?>> HASHED_TYPES =
       Set.of(HashSet.class, LinkedHashSet.class, HashMap.class, LinkedHashMap.class);
 
+  // The heap of a container with its view and its smallest array, and that of a hash table's node.
+  private static final int LIST_OVERHEAD_BYTES = 64;
+  private static final int HASH_TABLE_OVERHEAD_BYTES = 160;
+  private static final int HASH_NODE_BYTES = 48;
+
   private ContainerCodecs() {}
 
   /** A collection or map, which is stored as a CBOR array and is never null. */
@@ -65,10 +70,12 @@ final class ContainerCodecs {
         elements.add(decoder.readNullable(elementCodec));
       }
       if (!isSet) {
+        decoder.addOverhead(LIST_OVERHEAD_BYTES);
         return Collections.unmodifiableList(elements);
       }
       Set<@Nullable Object> distinctElements = new LinkedHashSet<>(elements);
       checkDecodedCount(distinctElements.size(), elements.size());
+      decoder.addOverhead(HASH_TABLE_OVERHEAD_BYTES + (long) HASH_NODE_BYTES * elements.size());
       return Collections.unmodifiableSet(distinctElements);
     }
 
@@ -121,6 +128,7 @@ final class ContainerCodecs {
         decoder.expectToken(JsonToken.END_ARRAY);
       }
       checkDecodedCount(entries.size(), entryCount);
+      decoder.addOverhead(HASH_TABLE_OVERHEAD_BYTES + (long) HASH_NODE_BYTES * entryCount);
       return Collections.unmodifiableMap(entries);
     }
 

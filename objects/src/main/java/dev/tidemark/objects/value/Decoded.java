@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unknownFields the fields of all records in {@code value} that this code version lacks
  * @param immutable false if a record's constructor substituted a mutable collection
- * @param valueCount the number of values inside {@code value}, to estimate its heap use
+ * @param overheadBytes an estimate of the heap of {@code value}, beyond its encoded size
  * @param sizeBytes the encoded size, or 0 if {@code value} has no CBOR
  * @param formerTypeHashes see {@link ObjectHeader}; empty unless {@code value} is a whole object
  * @param membership null unless {@code value} is a member of an indexed collection
@@ -18,14 +18,14 @@ public record Decoded(
     Object value,
     List<RetainedFields> unknownFields,
     boolean immutable,
-    int valueCount,
+    long overheadBytes,
     int sizeBytes,
     List<Integer> formerTypeHashes,
     @Nullable Membership membership,
     boolean isUntyped) {
   public Decoded(
-      Object value, List<RetainedFields> unknownFields, boolean immutable, int valueCount) {
-    this(value, unknownFields, immutable, valueCount, 0, List.of(), null, false);
+      Object value, List<RetainedFields> unknownFields, boolean immutable, long overheadBytes) {
+    this(value, unknownFields, immutable, overheadBytes, 0, List.of(), null, false);
   }
 
   /** Notes that the snapshot {@code snapshotTid} has this value, and returns it. */

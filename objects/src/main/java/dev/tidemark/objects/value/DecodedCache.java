@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  * decoded again: most are read once, and keeping those costs more than decoding the others twice.
  */
 public final class DecodedCache implements NodeCache {
-  // Heap use is estimated as the encoded size plus these overheads.
   private static final int ENTRY_OVERHEAD_BYTES = 400;
-  private static final int VALUE_OVERHEAD_BYTES = 64;
 
   /** Beside the decoding of a larger version, its insertion costs nothing. */
   public static final int MAX_FILTERED_BYTES = 32 << 10;
@@ -39,8 +37,7 @@ public final class DecodedCache implements NodeCache {
         Decoded decoded,
         long[] referencedOids,
         int encodedBytes) {
-      long weightBytes =
-          ENTRY_OVERHEAD_BYTES + encodedBytes + (long) VALUE_OVERHEAD_BYTES * decoded.valueCount();
+      long weightBytes = ENTRY_OVERHEAD_BYTES + encodedBytes + decoded.overheadBytes();
       return new Entry(
           generation,
           oid,

@@ -17,13 +17,20 @@ import tools.jackson.dataformat.cbor.CBORParser;
 
 /** The state of one decoding. It belongs to the calling thread. */
 public final class Decoder {
+  /** The heap of a small object with its reference. A codec adds what its values need beyond it. */
+  private static final int VALUE_OVERHEAD_BYTES = 64;
+
+  private static final int UNKNOWN_FIELDS_OVERHEAD_BYTES = 320;
+  private static final int UNKNOWN_FIELD_OVERHEAD_BYTES = 96;
+  private static final int MAX_LATIN1_CHAR = 0xff;
+
   public final CBORParser parser;
   private final ValueSource source;
   private final List<RetainedFields> unknownFields = new ArrayList<>();
   private boolean immutable = true;
   private boolean assumesDeclaredTypes;
   private boolean isUntyped;
-  private int valueCount;
+  private long overheadBytes;
   private List<Integer> formerTypeHashes = List.of();
   private @Nullable Membership membership;
 
@@ -40,12 +47,13 @@ public final class Decoder {
       Object value = reader.apply(decoder);
       if (!decoder.unknownFields.isEmpty()) {
         source.recordData(data); // The outermost call is the last.
+        decoder.overheadBytes += data.length;
       }
       return new Decoded(
           value,
           List.copyOf(decoder.unknownFields),
           decoder.immutable,
-          decoder.valueCount,
+          decoder.overheadBytes,
           data.length,
           decoder.formerTypeHashes,
           decoder.membership,
@@ -56,7 +64,7 @@ public final class Decoder {
   }
 
   @Nullable Object readNullable(ValueCodec codec) {
-    valueCount++;
+    overheadBytes += VALUE_OVERHEAD_BYTES;
     if (!parser.hasToken(JsonToken.VALUE_NULL)) {
       return codec.read(this);
     }
@@ -64,6 +72,11 @@ public final class Decoder {
       acceptUntyped("a null, which may stand for an empty collection,");
     }
     return codec.readNull(this);
+  }
+
+  /** Counts heap that the current value needs beyond its encoding and one small object. */
+  void addOverhead(long byteCount) {
+    overheadBytes += byteCount;
   }
 
   /** See {@code ObjectDatabase.assumeDeclaredTypes}. */
@@ -111,7 +124,15 @@ public final class Decoder {
   }
 
   public String readString() {
-    return expectToken(JsonToken.VALUE_STRING).getString();
+    String text = expectToken(JsonToken.VALUE_STRING).getString();
+    // One character outside Latin-1 makes the JVM store two bytes for each.
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) > MAX_LATIN1_CHAR) {
+        overheadBytes += text.length();
+        break;
+      }
+    }
+    return text;
   }
 
   /** Reads an integer that is not a reference. */
@@ -155,11 +176,13 @@ public final class Decoder {
     isUntyped |= decoded.isUntyped();
     unknownFields.addAll(decoded.unknownFields());
     immutable &= decoded.immutable();
-    valueCount += decoded.valueCount();
+    overheadBytes += decoded.overheadBytes();
     return ((Optional<?>) decoded.value()).orElse(null);
   }
 
   void attachUnknownFields(Object instance, Map<String, Bytes> values) {
+    overheadBytes +=
+        UNKNOWN_FIELDS_OVERHEAD_BYTES + (long) UNKNOWN_FIELD_OVERHEAD_BYTES * values.size();
     unknownFields.add(RetainedFields.attachFields(instance, values, source));
   }
 

@@ -40,6 +40,14 @@ public record ScalarCodec(
     Function<String, Object> textParser,
     @Nullable Object emptyValue)
     implements ValueCodec {
+  /** A date or a decimal number consists of several objects. */
+  private static final int PARSED_VALUE_OVERHEAD_BYTES = 128;
+
+  /** A URI keeps its text, a string for each of its parts, and further ones on demand. */
+  private static final int URI_OVERHEAD_BYTES = 384;
+
+  private static final int URI_TEXT_COPY_COUNT = 3;
+
   private static final Map<Class<?>, ScalarCodec> CODECS = createCodecs();
 
   public static @Nullable ScalarCodec find(Class<?> type) {
@@ -284,6 +292,11 @@ public record ScalarCodec(
             throw new SchemaException(
                 "the stored text \"%s\" would become \"%s\" as a %s. Declare it as a String"
                     .formatted(text, value, type.getSimpleName()));
+          }
+          if (type == URI.class) {
+            decoder.addOverhead(URI_OVERHEAD_BYTES + (long) URI_TEXT_COPY_COUNT * text.length());
+          } else if (!type.isEnum()) {
+            decoder.addOverhead(PARSED_VALUE_OVERHEAD_BYTES);
           }
           return value;
         },
