@@ -9,11 +9,12 @@
   - A `CompletableFuture` stage that fails without heap never completes. So a caller that has waited through such an error applies its own timeout.
   - The first `connect()` makes sure of 16 free descriptors before the lookup.
   - The JVM never repeats a class initialization that ran out of heap, so `connect()` runs the static initializers of the client, protocol and tree classes that a client uses.
+  - A later test broke the first insertion of an accented text in that way. So `connect()` and `ObjectDatabase.open` also initialize the classes of typed objects and of the libraries, which a [reachability analysis](../../experiments/class-initializers/README.md) lists. The declaration of an index initializes those of ICU4J that it needs.
 - **Failed first.** The caller's timeout used a `CountDownLatch`. After an `OutOfMemoryError` the JDK's timed `await` waits without a limit, and one of four runs under load hung there. The descriptor check opened sockets, whose JDK classes need descriptors to initialize. An independent model-written test found that in a JVM without an earlier socket; the check now opens a file.
 - **The exception of a sent commit** first waited up to 30 s for heap, and then let the `OutOfMemoryError` through, which reads as not saved. Each commit now allocates it
   beforehand, without a stack trace or a message, which are added when it is thrown or printed. `FullHeapCommitTest` fills a real heap. Its first version used a real session, whose
   restart freed enough memory for the test to pass without the fix.
 - **Measured.** Six threads incremented counters while their JVM exhausted its 64 MiB heap 12 times. In four runs every thread resumed, and no count was wrong. Two calls waited for their 40 s timeout, and twice a thread waited for 58 s, probably behind a vote that it had failed to close.
-- **Limits.** Classes of the JDK, of libraries and of typed objects are still initialized at their first use. Two small commits after `connect()` initialized six of the JDK and one of fastutil. Most of those are internal, so a list of them would hold for one JDK build only. Other threads can take the 16 descriptors before the lookup.
-- **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client.
-- **Tests.** `HeapShortageTest`, `TimerRetryTest`, `FailedDeliveryTest` and `DescriptorShortageTest`. `ClassInitializationTest` injects the error into static initializers; its case for a library is an expected failure.
+- **Limits.** Classes of the JDK are still initialized at their first use. Two small commits after `connect()` initialized six. Most of those are internal, so a list of them would hold for one JDK build only. Other threads can take the 16 descriptors before the lookup.
+- **Cost.** The cache is discarded, also when the error left it intact. One more timer a second for each client. With the libraries' classes, a JVM's first `connect()` and `open` took 1,019, 975 and 1,271 ms instead of 1,144, 870 and 1,051, on a busy host.
+- **Tests.** `HeapShortageTest`, `TimerRetryTest`, `FailedDeliveryTest` and `DescriptorShortageTest`. `ClassInitializationTest` and `ObjectInitializersTest` inject the error into static initializers, which cannot be done for the JDK's.

@@ -5,6 +5,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.client.internal.LaggingSnapshotException;
+import dev.tidemark.objects.schema.ObjectInitializers;
 import dev.tidemark.objects.value.DecodedCache;
 import dev.tidemark.objects.value.TypeFilter;
 import java.time.Instant;
@@ -88,6 +89,7 @@ public final class ObjectDatabase {
       throw new IllegalArgumentException(
           "decodedCacheBytes must not be negative, but is " + decodedCacheBytes);
     }
+    ObjectInitializers.initializeClasses();
     return new ObjectDatabase(
         client, new ObjectCodec(List.of(types)), new DecodedCache(decodedCacheBytes));
   }

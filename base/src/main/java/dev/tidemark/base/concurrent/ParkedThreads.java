@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * a virtual thread wakes the JDK's timer thread twice (journal/short-paths.md). Thread-safe.
  */
 public final class ParkedThreads {
+  private final SpinLock lock = new SpinLock();
   private final Set<Thread> threads = new HashSet<>();
   private boolean timerStarted;
   private boolean closed;
@@ -16,31 +17,47 @@ public final class ParkedThreads {
   /** Parks until the next {@link #unparkAll} at most. Returns false at once if no timer runs. */
   boolean tryPark(Object blocker) {
     Thread thread = Thread.currentThread();
-    synchronized (this) {
+    lock.lock();
+    try {
       if (!timerStarted || closed) {
         return false;
       }
       threads.add(thread);
+    } finally {
+      lock.unlock();
     }
     try {
       LockSupport.park(blocker);
     } finally {
-      synchronized (this) {
+      lock.lock();
+      try {
         threads.remove(thread);
+      } finally {
+        lock.unlock();
       }
     }
     return true;
   }
 
   /** The timer calls it, from the first call on until {@link #close}. */
-  public synchronized void unparkAll() {
-    timerStarted = true;
-    threads.forEach(LockSupport::unpark);
+  public void unparkAll() {
+    lock.lock();
+    try {
+      timerStarted = true;
+      threads.forEach(LockSupport::unpark);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Call it when the timer ends. Threads then park with their own timeouts. */
-  public synchronized void close() {
-    closed = true;
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+    } finally {
+      lock.unlock();
+    }
     unparkAll();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.blocking;
 
+import dev.tidemark.base.concurrent.SpinLock;
 import dev.tidemark.client.core.ClientCore;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -23,7 +24,9 @@ final class RetryDetector {
 
   final ClientCore core;
 
-  /** In the order of their last conflicts. Guarded by {@code this}. */
+  private final SpinLock lock = new SpinLock();
+
+  /** In the order of their last conflicts. Guarded by {@link #lock}. */
   private final List<RetrySequence> sequences = new ArrayList<>();
 
   /** Lets a client without recent conflicts skip the lock. */
@@ -40,7 +43,8 @@ final class RetryDetector {
     if (!hasSequences) {
       return null;
     }
-    synchronized (this) {
+    lock.lock();
+    try {
       removeExpired();
       for (RetrySequence sequence : sequences.reversed()) {
         if (sequence.threadId == threadId) {
@@ -48,6 +52,8 @@ final class RetryDetector {
         }
       }
       return null;
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -66,44 +72,72 @@ final class RetryDetector {
     return null;
   }
 
-  private synchronized List<RetrySequence> listSequences() {
-    removeExpired();
-    return List.copyOf(sequences);
+  private List<RetrySequence> listSequences() {
+    lock.lock();
+    try {
+      removeExpired();
+      return List.copyOf(sequences);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Removes {@code sequence}, and returns whether no other transaction has taken it before. */
-  synchronized boolean tryTake(RetrySequence sequence) {
-    sequences.remove(sequence);
-    hasSequences = !sequences.isEmpty();
-    boolean wasTaken = sequence.isTaken;
-    sequence.isTaken = true;
-    return !wasTaken;
+  boolean tryTake(RetrySequence sequence) {
+    lock.lock();
+    try {
+      sequences.remove(sequence);
+      hasSequences = !sequences.isEmpty();
+      boolean wasTaken = sequence.isTaken;
+      sequence.isTaken = true;
+      return !wasTaken;
+    } finally {
+      lock.unlock();
+    }
   }
 
-  synchronized void addSequence(RetrySequence sequence) {
-    removeExpired();
-    // A thread's earlier sequence is found only by its targets from now on.
-    sequences.removeIf(other -> other.threadId == sequence.threadId && !other.isLarge());
-    if (sequences.size() == MAX_SEQUENCE_COUNT) {
-      sequences.remove(
-          sequences.stream()
-              .filter(other -> !other.isLarge())
-              .findFirst()
-              .orElse(sequences.getFirst()));
-    }
-    sequences.add(sequence);
-    hasSequences = true;
-    if (!isCleanupScheduled) {
-      isCleanupScheduled = true;
+  void addSequence(RetrySequence sequence) {
+    if (insertSequence(sequence)) {
       core.scheduleTask(MAX_BACKOFF_NANOS, this::cleanUpSequences);
     }
   }
 
+  /** Returns whether the caller must schedule the cleanup, which may run the session's tasks. */
+  private boolean insertSequence(RetrySequence sequence) {
+    lock.lock();
+    try {
+      removeExpired();
+      // A thread's earlier sequence is found only by its targets from now on.
+      sequences.removeIf(other -> other.threadId == sequence.threadId && !other.isLarge());
+      if (sequences.size() == MAX_SEQUENCE_COUNT) {
+        sequences.remove(
+            sequences.stream()
+                .filter(other -> !other.isLarge())
+                .findFirst()
+                .orElse(sequences.getFirst()));
+      }
+      sequences.add(sequence);
+      hasSequences = true;
+      boolean wasCleanupScheduled = isCleanupScheduled;
+      isCleanupScheduled = true;
+      return !wasCleanupScheduled;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Frees the plans of a client that begins no further transaction. */
-  private synchronized void cleanUpSequences() {
-    removeExpired();
-    isCleanupScheduled = hasSequences;
-    if (isCleanupScheduled) {
+  private void cleanUpSequences() {
+    boolean isRepeated;
+    lock.lock();
+    try {
+      removeExpired();
+      isCleanupScheduled = hasSequences;
+      isRepeated = isCleanupScheduled;
+    } finally {
+      lock.unlock();
+    }
+    if (isRepeated) {
       core.scheduleTask(MAX_BACKOFF_NANOS, this::cleanUpSequences);
     }
   }

@@ -1,9 +1,11 @@
 package dev.tidemark.client.blocking;
 
+import dev.tidemark.base.ClassInitializer;
+
 /**
  * Runs the static initializers of the client's classes in {@code connect()}, not at their first
- * use. The JVM never repeats one that an {@link OutOfMemoryError} has interrupted. {@code
- * ClassInitializationTest} checks that the list is complete. Thread-safe.
+ * use; see {@link ClassInitializer}. {@code ClassInitializationTest} checks that the list is
+ * complete. Thread-safe.
  */
 public final class StaticInitializers {
   /** Names, because most are not accessible. {@code $1} is javac's table for an enum switch. */
@@ -102,6 +104,7 @@ public final class StaticInitializers {
       protocol.wire.TaggedFields
       protocol.wire.TaggedFields$Tag
       transport.discovery.ClusterSurvey
+      transport.socket.CarrierPinning
       transport.socket.ConnectionMemory
       transport.socket.CpuBudget
       transport.socket.CpuContention
@@ -140,17 +143,60 @@ public final class StaticInitializers {
       tree.WrittenMap$Scope
       """;
 
+  /** The classes of libraries that the client can reach (experiments/class-initializers). */
+  private static final String LIBRARY_CLASS_NAMES =
+      """
+      it.unimi.dsi.fastutil.Arrays
+      it.unimi.dsi.fastutil.Hash
+      it.unimi.dsi.fastutil.ints.Int2ObjectMaps
+      it.unimi.dsi.fastutil.ints.IntArrayList
+      it.unimi.dsi.fastutil.ints.IntArrays
+      it.unimi.dsi.fastutil.ints.IntComparators
+      it.unimi.dsi.fastutil.ints.IntIterators
+      it.unimi.dsi.fastutil.ints.IntSets
+      it.unimi.dsi.fastutil.longs.Long2IntMaps
+      it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap
+      it.unimi.dsi.fastutil.longs.Long2LongMaps
+      it.unimi.dsi.fastutil.longs.Long2ObjectMaps
+      it.unimi.dsi.fastutil.longs.LongArrayList
+      it.unimi.dsi.fastutil.longs.LongArrayList$Spliterator
+      it.unimi.dsi.fastutil.longs.LongArraySet$Spliterator
+      it.unimi.dsi.fastutil.longs.LongArrays
+      it.unimi.dsi.fastutil.longs.LongComparators
+      it.unimi.dsi.fastutil.longs.LongImmutableList
+      it.unimi.dsi.fastutil.longs.LongImmutableList$Spliterator
+      it.unimi.dsi.fastutil.longs.LongIterators
+      it.unimi.dsi.fastutil.longs.LongSets
+      it.unimi.dsi.fastutil.longs.LongSpliterators
+      it.unimi.dsi.fastutil.objects.ObjectArrays
+      it.unimi.dsi.fastutil.objects.ObjectIterators
+      it.unimi.dsi.fastutil.objects.ObjectSets
+      net.jpountz.lz4.LZ4JavaSafeFastDecompressor
+      net.jpountz.lz4.LZ4SafeUtils
+      net.jpountz.lz4.LZ4Utils
+      net.jpountz.util.SafeUtils
+      net.jpountz.util.Utils
+      org.roaringbitmap.ArrayContainer
+      org.roaringbitmap.BitmapContainer
+      org.roaringbitmap.ConstantMemoryContainerAppender
+      org.roaringbitmap.Container
+      org.roaringbitmap.ContainerAppender
+      org.roaringbitmap.RoaringArray
+      org.roaringbitmap.RoaringBitmap
+      org.roaringbitmap.RunContainer
+      org.roaringbitmap.buffer.ImmutableRoaringBitmap
+      org.roaringbitmap.buffer.MappeableArrayContainer
+      org.roaringbitmap.buffer.MappeableBitmapContainer
+      org.roaringbitmap.buffer.MappeableContainer
+      org.roaringbitmap.buffer.MappeableRunContainer
+      """;
+
   private StaticInitializers() {}
 
   public static void initializeClasses() {
-    String prefix =
-        StaticInitializers.class.getPackageName().replaceFirst("client\\.blocking$", "");
-    for (String className : CLASS_NAMES.lines().toList()) {
-      try {
-        Class.forName(prefix + className);
-      } catch (ClassNotFoundException _) {
-        // A minimized jar lacks the classes that its application cannot reach.
-      }
-    }
+    Class<?> user = StaticInitializers.class;
+    String prefix = user.getPackageName().replaceFirst("client\\.blocking$", "");
+    ClassInitializer.initializeClasses(user, prefix, CLASS_NAMES);
+    ClassInitializer.initializeClasses(user, "", LIBRARY_CLASS_NAMES);
   }
 }

@@ -17,6 +17,11 @@ public final class CaseMapping {
 
   private CaseMapping() {}
 
+  /** Runs ICU4J's static initializers now, since one that fails without heap is never repeated. */
+  public static void loadCharacterData() {
+    var _ = isNewer(ASCII_END, VERSION);
+  }
+
   public static String toLowerCase(String text, int version) {
     return convertText(text, version, part -> part.toLowerCase(Locale.ROOT));
   }

@@ -11,6 +11,7 @@ import static dev.tidemark.objects.expression.KeyExpression.createNode;
 import dev.tidemark.objects.Words;
 import dev.tidemark.objects.expression.KeyExpression;
 import dev.tidemark.objects.expression.KeyOperator;
+import dev.tidemark.objects.schema.ObjectInitializers;
 import dev.tidemark.objects.text.CaseMapping;
 import dev.tidemark.objects.text.SplitPatterns;
 import dev.tidemark.objects.text.TokenizerVersion;
@@ -90,9 +91,8 @@ final class LibraryCalls {
     return switch (className + "." + selector) {
       case "Words.splitText/1" ->
           TypedExpression.createList(
-              createNode(KeyOperator.WORDS, Words.VERSION, getOperand(0)), String.class);
-      case "Words.createKey/1" ->
-          createNode(KeyOperator.WORD, TokenizerVersion.WORDS_ONLY, getOperand(0));
+              createWordNode(KeyOperator.WORDS, Words.VERSION), String.class);
+      case "Words.createKey/1" -> createWordNode(KeyOperator.WORD, TokenizerVersion.WORDS_ONLY);
       case "Integer.valueOf/1", "Long.valueOf/1", "Double.valueOf/1", "Boolean.valueOf/1" ->
           hasPrimitiveParameter() ? arguments.getFirst() : null;
       case "Integer.intValue/1",
@@ -205,6 +205,11 @@ final class LibraryCalls {
         createNode(KeyOperator.SPLIT, regex, getOperand(0)), String.class);
   }
 
+  private KeyExpression createWordNode(KeyOperator operator, String version) {
+    ObjectInitializers.initializeWordClasses();
+    return createNode(operator, version, getOperand(0));
+  }
+
   private KeyExpression createCaseConversion(KeyOperator operator) {
     Object argument = arguments.size() == 1 ? Locale.getDefault() : arguments.getLast();
     if (!(argument instanceof Locale locale)
@@ -212,6 +217,7 @@ final class LibraryCalls {
       throw new UntranslatableException(
           "calls %s with the locale %s instead of Locale.ROOT".formatted(method, argument));
     }
+    CaseMapping.loadCharacterData();
     return createNode(operator, Integer.toString(CaseMapping.VERSION), getOperand(0));
   }
 

@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
  * A scheduler that is a lock instead of a thread. A caller runs its own task, and so writes its own
  * request; it then reads its own reply through a {@link ReplyPoller}. An event loop takes the same
  * lock for timers, and for input that arrives while no caller polls (journal/caller-reads.md).
+ *
+ * <p>A virtual thread is pinned to its carrier while it may hold the lock.
  */
 public final class InlineScheduler implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(InlineScheduler.class);
@@ -63,7 +65,12 @@ public final class InlineScheduler implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    lock.execute(() -> runTask(task));
+    Runnable guardedTask = () -> runTask(task);
+    if (Thread.currentThread().isVirtual() && !lock.isHeldByCurrentThread()) {
+      CarrierPinning.runPinned(() -> lock.execute(guardedTask));
+    } else {
+      lock.execute(guardedTask);
+    }
   }
 
   @Override
@@ -85,7 +92,11 @@ public final class InlineScheduler implements Scheduler {
 
   @Override
   public void pollUntilDone(CompletableFuture<?> result, boolean durable) {
-    replyPoller.pollUntilDone(result, durable);
+    if (Thread.currentThread().isVirtual() && !result.isDone()) {
+      CarrierPinning.runPinned(() -> replyPoller.pollUntilDone(result, durable));
+    } else {
+      replyPoller.pollUntilDone(result, durable);
+    }
   }
 
   PolledSocket connect(InetSocketAddress address, Runnable readinessTask) throws IOException {

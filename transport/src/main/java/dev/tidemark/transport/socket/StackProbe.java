@@ -9,12 +9,23 @@ final class StackProbe {
   /** The arguments make a compiled frame about 150 bytes long. */
   private static final int FRAME_COUNT = 128;
 
+  private static final int UPCALL_FRAME_COUNT = 40;
+
   private StackProbe() {}
 
   /** Throws {@link StackOverflowError} unless about 20 KiB of stack are free. */
   static void checkHeadroom() {
+    probeFrames(FRAME_COUNT);
+  }
+
+  /** Throws {@link StackOverflowError} unless about 6 KiB of stack are free. */
+  static void checkUpcallHeadroom() {
+    probeFrames(UPCALL_FRAME_COUNT);
+  }
+
+  private static void probeFrames(int frameCount) {
     long seed = Thread.currentThread().threadId();
-    var _ = descend(FRAME_COUNT, seed, seed, seed, seed, seed, seed, seed, seed, seed, seed);
+    var _ = descend(frameCount, seed, seed, seed, seed, seed, seed, seed, seed, seed, seed);
   }
 
   private static long descend(

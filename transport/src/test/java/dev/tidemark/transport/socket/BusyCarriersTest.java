@@ -1,0 +1,150 @@
+package dev.tidemark.transport.socket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.base.concurrent.SpinLock;
+import dev.tidemark.testing.FullHeap;
+import dev.tidemark.testing.StartsProcesses;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** A virtual thread that gets no carrier stops no other thread. Each JVM here has one carrier. */
+@StartsProcesses
+class BusyCarriersTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Test
+  void schedulerContinuesAfterAVirtualThreadHasBlockedInATask() throws Exception {
+    assertThat(FullHeap.runApplication(BlockedHolder.class)).contains("The timer ran: true");
+  }
+
+  @Test
+  void platformThreadGetsALockForWhichAVirtualThreadHasWaitedLonger() throws Exception {
+    assertThat(FullHeap.runApplication(UnmountedWaiter.class)).contains("Acquired: true");
+  }
+
+  @Test
+  void pinnedTaskRunsOnceWithoutHeapAndItsErrorReachesTheCaller() throws Exception {
+    assertThat(FullHeap.runApplication(PinWithoutHeap.class)).contains("Runs: 1000, errors: 1000");
+  }
+
+  @Test
+  void stackOverflowAtAnyDepthReachesTheCallerOfAPinnedTask() throws Exception {
+    assertThat(FullHeap.runApplication(PinWithoutStack.class)).contains("Survived");
+  }
+
+  private static void useOneCarrier() {
+    System.setProperty("jdk.virtualThreadScheduler.parallelism", "1");
+  }
+
+  private static void startEndlessComputation(Runnable onStart) {
+    Thread.startVirtualThread(
+        () -> {
+          onStart.run();
+          while (!Thread.currentThread().isInterrupted()) {
+            Thread.onSpinWait();
+          }
+        });
+  }
+
+  static final class BlockedHolder {
+    private BlockedHolder() {}
+
+    static void main() throws Exception {
+      useOneCarrier();
+      InlineScheduler scheduler = new InlineScheduler(new EventLoop("test", new SelectorPoller()));
+      CountDownLatch timerRun = new CountDownLatch(1);
+      Thread.startVirtualThread(
+          () ->
+              scheduler.execute(
+                  () -> {
+                    startEndlessComputation(() -> {});
+                    scheduler.schedule(0, timerRun::countDown);
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                  }));
+      System.out.println("The timer ran: " + timerRun.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+    }
+  }
+
+  static final class UnmountedWaiter {
+    private UnmountedWaiter() {}
+
+    static void main() throws Exception {
+      useOneCarrier();
+      SpinLock lock = new SpinLock();
+      CountDownLatch carrierTaken = new CountDownLatch(1);
+      lock.lock();
+      Thread.startVirtualThread(
+          () -> {
+            startEndlessComputation(carrierTaken::countDown);
+            lock.lock();
+          });
+      carrierTaken.await();
+      Thread waiter = Thread.ofPlatform().daemon().start(lock::lock);
+      var _ = waiter.join(Duration.ofMillis(200));
+      lock.unlock();
+      System.out.println("Acquired: " + waiter.join(TIMEOUT));
+    }
+  }
+
+  static final class PinWithoutHeap {
+    private static final int CALL_COUNT = 1000;
+
+    private PinWithoutHeap() {}
+
+    static void main() throws Exception {
+      AtomicInteger runCount = new AtomicInteger();
+      AtomicInteger errorCount = new AtomicInteger();
+      OutOfMemoryError error = new OutOfMemoryError("the heap is full");
+      Runnable failingTask =
+          () -> {
+            if (runCount.incrementAndGet() == CALL_COUNT - 10) {
+              FullHeap.fillHeap();
+            }
+            throw error;
+          };
+      Thread.startVirtualThread(
+              () -> {
+                for (int count = 0; count < CALL_COUNT; count++) {
+                  try {
+                    CarrierPinning.runPinned(failingTask);
+                  } catch (OutOfMemoryError _) {
+                    errorCount.incrementAndGet();
+                  }
+                }
+                FullHeap.releaseHeap();
+              })
+          .join();
+      System.out.println("Runs: " + runCount + ", errors: " + errorCount);
+    }
+  }
+
+  static final class PinWithoutStack {
+    private PinWithoutStack() {}
+
+    static void main() throws Exception {
+      Thread.startVirtualThread(
+              () -> {
+                for (int count = 0; count < 20; count++) {
+                  try {
+                    pinAtEveryDepth();
+                  } catch (StackOverflowError _) {
+                    // An error inside the upcall would have ended the JVM.
+                  }
+                }
+                System.out.println("Survived");
+              })
+          .join();
+    }
+
+    @SuppressWarnings("InfiniteRecursion")
+    private static void pinAtEveryDepth() {
+      CarrierPinning.runPinned(() -> {});
+      pinAtEveryDepth();
+    }
+  }
+}
