@@ -211,6 +211,21 @@ class PopularObjectsTest {
   }
 
   @Test
+  void objectThatHasGrownInOneWriteIsNoLongerAnnounced() {
+    reportReads(2, _ -> new long[] {1, 2, 1, 2, 1, 2});
+    assertThat(listAnnouncedOids(readers.getFirst())).contains(2L);
+    byte[] data = new byte[40_000];
+    random.nextBytes(data);
+    writer.commit(new Write(2, Write.BLIND, Envelope.encode(data, new long[0])));
+    reportReads(2, _ -> new long[] {1, 2, 1, 2, 1, 2});
+
+    readers.add(server.connect());
+    reportReads(3, _ -> new long[] {1, 2, 1, 2, 1, 2});
+
+    assertThat(listAnnouncedOids(readers.getLast())).containsExactly(HOT_OID);
+  }
+
+  @Test
   void objectThatIsWrittenFarMoreOftenThanReadIsNotPushed() {
     for (int second = 0; second < 10; second++) {
       boolean rareRead = second < 2;

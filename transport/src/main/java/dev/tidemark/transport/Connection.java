@@ -91,6 +91,25 @@ public interface Connection {
     return 0;
   }
 
+  /**
+   * Returns the unsent bytes of the bulk message with {@code requestId} and of those queued before
+   * it, or 0 if it has been sent. While this falls, the message makes progress.
+   */
+  default long getUnsentBytesThrough(long requestId) {
+    return 0;
+  }
+
+  /**
+   * Asks the remote transport to acknowledge what it has read, at the next {@link #flush}. The
+   * answer needs no credit, and waits for no handler.
+   */
+  default void requestAcknowledgement() {}
+
+  /** Returns a total that grows with each answer to a request for an acknowledgement or credit. */
+  default long getAcknowledgementCount() {
+    return 0;
+  }
+
   /** Returns the bytes read so far, parts of messages included, or 0 if they are not counted. */
   default long getReceivedBytes() {
     return 0;

@@ -98,6 +98,21 @@ public abstract class ForwardingConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytesThrough(long requestId) {
+    return getDelegate().getUnsentBytesThrough(requestId);
+  }
+
+  @Override
+  public void requestAcknowledgement() {
+    getDelegate().requestAcknowledgement();
+  }
+
+  @Override
+  public long getAcknowledgementCount() {
+    return getDelegate().getAcknowledgementCount();
+  }
+
+  @Override
   public long getReceivedBytes() {
     return getDelegate().getReceivedBytes();
   }

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ final class ChunkUploader {
   ChunkUploader(ClientCore core, Duration retryTimeout) {
     this.core = core;
     this.retryTimeout = retryTimeout;
-    generation = Futures.await(core.chooseSnapshot()).generation();
+    generation = awaitWithRetries(core.chooseSnapshot(), core::chooseSnapshot).generation();
   }
 
   /** Starts the commit of {@code envelopes}. Only the last call may have fewer than the first. */
@@ -113,7 +114,14 @@ final class ChunkUploader {
   private long addRange(int partChunkCount) {
     int oidCount = Math.clamp(chunkOids.size(), partChunkCount, MAX_RANGE_OIDS);
     boolean isFirst = ranges.isEmpty();
-    nextOid = Futures.await(core.allocateOids(isFirst ? oidCount + 1 : oidCount));
+    int allocatedCount = isFirst ? oidCount + 1 : oidCount;
+    nextOid =
+        awaitWithRetries(
+            core.allocateOids(allocatedCount),
+            () -> {
+              generation.checkCurrent();
+              return core.allocateOids(allocatedCount);
+            });
     if (isFirst) {
       uploadOid = nextOid++;
     }
@@ -153,14 +161,26 @@ final class ChunkUploader {
   }
 
   private long awaitSavedTid(Part part, CompletableFuture<Long> firstOutcome) {
+    try {
+      return awaitWithRetries(
+          firstOutcome,
+          () -> {
+            generation.checkCurrent();
+            return startCommit(part);
+          });
+    } catch (ConflictException conflict) {
+      return findEarlierTid(part, conflict);
+    }
+  }
+
+  /** Every call of the upload waits here. An exception of {@code repetition} itself is final. */
+  private <T> T awaitWithRetries(
+      CompletableFuture<T> firstResult, Supplier<CompletableFuture<T>> repetition) {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-    for (CompletableFuture<Long> outcome = firstOutcome; ; outcome = startCommit(part)) {
+    for (CompletableFuture<T> result = firstResult; ; result = repetition.get()) {
       try {
-        return Futures.await(outcome);
-      } catch (ConflictException conflict) {
-        return findEarlierTid(part, conflict);
+        return Futures.await(result);
       } catch (UnavailableException | CommitOutcomeUnknownException | SnapshotTooOldException e) {
-        generation.checkCurrent();
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new UnavailableException(
               "The upload saved nothing for retryTimeout=%s. %s"

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ final class LineageRecord {
 
   private @Nullable UUID recoveredClusterId;
   private @Nullable UUID boundClusterId;
+  private CompletableFuture<?> firstWrite = CompletableFuture.completedFuture(null);
+
+  /** The text that the file has once the queued writes have succeeded. */
+  private String requestedText;
+
+  /** After the constructor, only background tasks use it. */
   private String storedText = "";
 
   LineageRecord(
@@ -66,6 +73,7 @@ final class LineageRecord {
                   .filter(Objects::nonNull)
                   .forEach(this::addSharedCheckpoint));
     }
+    requestedText = storedText;
   }
 
   private static ClusterLineage createInitialLineage(Checkpoint checkpoint) {
@@ -121,13 +129,23 @@ final class LineageRecord {
     return ClusterLineage.mergeLineages(knownLineages, databaseId);
   }
 
-  /** Writes on the calling thread, so that the file precedes any use of {@code cluster}. */
-  void recordCluster(ClusterIdentity cluster) {
+  /** See {@link ObjectCache#recordCluster}. A later call repeats a failed write, without a wait. */
+  CompletableFuture<?> recordCluster(ClusterIdentity cluster) {
     ClusterLineage ownLineage = ClusterLineage.createFrom(cluster);
     boundClusterId = cluster.clusterId();
     knownLineages.clear();
     knownLineages.add(ownLineage);
     String text = ownLineage.formatText();
+    if (!text.equals(requestedText) && files != null) {
+      firstWrite = CompletableFuture.runAsync(() -> writeText(text), background::submit);
+      requestedText = text;
+    } else if (files != null) {
+      background.submit(() -> writeText(text));
+    }
+    return firstWrite;
+  }
+
+  private void writeText(String text) {
     CacheFiles target = files;
     if (target != null
         && !text.equals(storedText)

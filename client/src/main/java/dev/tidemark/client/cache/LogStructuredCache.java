@@ -282,8 +282,8 @@ final class LogStructuredCache implements ObjectCache {
   }
 
   @Override
-  public void recordCluster(ClusterIdentity cluster) {
-    lineage.recordCluster(cluster);
+  public CompletableFuture<?> recordCluster(ClusterIdentity cluster) {
+    return lineage.recordCluster(cluster);
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that its history is still current.
  *
  * <p><b>All other methods</b> belong to one writer thread, the connection's event loop, and none of
- * them but {@link #recordCluster} and {@link #close} waits for the disk.
+ * them but {@link #close} waits for the disk.
  */
 public interface ObjectCache extends AutoCloseable {
   /** The result of {@link #getStartTid} for a miss. */
@@ -111,8 +111,11 @@ public interface ObjectCache extends AutoCloseable {
    */
   @Nullable ClusterLineage findLineage(@Nullable UUID databaseId);
 
-  /** Notes the cluster in use. For a new one, that syncs one small file. */
-  void recordCluster(ClusterIdentity cluster);
+  /**
+   * Notes the cluster in use. For a new one, it syncs one small file in the background, ahead of
+   * any later checkpoint. The result completes when that write has ended, also if it has failed.
+   */
+  CompletableFuture<?> recordCluster(ClusterIdentity cluster);
 
   /**
    * Stores the index in the background. Every invalidation up to {@code position} must have been

@@ -52,7 +52,7 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
   private final CommitRequest request;
   private final boolean twoPhase;
   private final Repetition repetition;
-  private final long lastVoteNanos;
+  private long lastVoteNanos;
   private @Nullable Attempt attempt;
 
   /** The ID of the earlier vote, until it is fenced. */
@@ -64,6 +64,7 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
   /** From just before a finish is sent, until it is known not to be saved. */
   private @Nullable CommitId unresolvedId;
 
+  /** The start of the last attempt, or the last progress of its upload. */
   private long sendNanos;
 
   /** Set once the commit is acknowledged; from then on nothing can fail the operation. */
@@ -106,11 +107,26 @@ public final class CommitOperation extends Operation<Long> implements Link.Reply
                 : new Finish(commitId, wallMicros),
             this);
     if (voteNeeded) {
-      link.lockWaits.addRequest(requestId, () -> new RenewVote(commitId, isOverdue()), result);
+      link.lockWaits.addRequest(requestId, () -> new RenewVote(commitId, isOverdue()), this);
     }
     attempt = new Attempt(link, requestId, fills);
-    // An answer that is this late is not coming; the other half is left for the outcome query.
-    deadlineNanos = sendNanos + session.options.commitTimeout().toNanos() / 2;
+    deadlineNanos = computeReplyDeadlineNanos();
+  }
+
+  @Override
+  protected void restartTimeout() {
+    lastVoteNanos = session.getNanos() + session.options.unavailableTimeout().toNanos();
+    if (attempt == null) {
+      super.restartTimeout();
+    } else {
+      sendNanos = session.getNanos();
+      deadlineNanos = computeReplyDeadlineNanos();
+    }
+  }
+
+  /** An answer that is this late is not coming; the other half is left for the outcome query. */
+  private long computeReplyDeadlineNanos() {
+    return sendNanos + session.options.commitTimeout().toNanos() / 2;
   }
 
   @Override

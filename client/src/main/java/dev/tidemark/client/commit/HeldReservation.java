@@ -129,7 +129,7 @@ public final class HeldReservation {
       link = servingLink;
       id = id != 0 ? id : session.random.nextLong(1, Long.MAX_VALUE);
       long requestId = servingLink.sendRequest(requestFactory.apply(id), this);
-      servingLink.lockWaits.addRequest(requestId, () -> new RenewReservation(id), result);
+      servingLink.lockWaits.addRequest(requestId, () -> new RenewReservation(id), this);
     }
 
     @Override

@@ -47,7 +47,7 @@ public final class VoteOperation extends Operation<VoteOperation.Grant>
       long requestId =
           servingLink.sendRequest(request.toVote(commitId, false, session.getWallMicros()), this);
       RenewVote renewal = new RenewVote(commitId);
-      servingLink.lockWaits.addRequest(requestId, () -> renewal, result);
+      servingLink.lockWaits.addRequest(requestId, () -> renewal, this);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.ClusterIdentity;
 import dev.tidemark.protocol.ClusterLineage;
 import dev.tidemark.protocol.Message.Identity;
 import dev.tidemark.transport.discovery.ClusterTally;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class ClusterBinding {
   /** The result of the last survey. It holds for one round of connection attempts. */
   private @Nullable ClusterIdentity chosenCluster;
 
+  private CompletableFuture<?> recordWrite = CompletableFuture.completedFuture(null);
   private boolean successorSeen;
   private @Nullable String lastRefusal;
 
@@ -87,7 +89,7 @@ final class ClusterBinding {
         || cluster.equals(chosenCluster)
         || (boundCluster == null ? singleAddress : server.hasRetired(boundCluster.clusterId()))) {
       boundCluster = cluster;
-      cache.recordCluster(cluster);
+      recordWrite = cache.recordCluster(cluster);
       chosenCluster = null;
       successorSeen = false;
       lastRefusal = null;
@@ -99,6 +101,11 @@ final class ClusterBinding {
         "%s leads to %s, but this client uses %s"
             .formatted(address, cluster.formatName(), own == null ? "none" : own.formatName()));
     return false;
+  }
+
+  /** Returns the write of the bound cluster's ID to the cache, which must precede any use of it. */
+  CompletableFuture<?> getRecordWrite() {
+    return recordWrite;
   }
 
   /** Returns whether the client is bound to {@code cluster}, or is new and has chosen it. */

@@ -30,7 +30,7 @@ final class FirstCatchUp {
     }
   }
 
-  /** Notes that changes, or a chunk of them, have arrived on {@code link}. */
+  /** Notes that changes have arrived on {@code link}, or that only the cache's disk is awaited. */
   void recordProgress(Link link) {
     if (session.getVerification() != null) {
       lastLink = null;

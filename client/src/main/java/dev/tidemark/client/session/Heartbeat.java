@@ -23,6 +23,12 @@ public final class Heartbeat {
   /** A server that sends only keepalives gets longer than an election takes. */
   private static final long NO_PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
+  /** After this long without a pong, the client asks the server's transport for an answer. */
+  private static final long ACKNOWLEDGEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Without either answer, the client's bytes do not arrive, whatever else the server sends. */
+  private static final long NO_ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** After this much silence with a request in flight, a ping asks whether the server runs. */
   private static final long REQUEST_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -42,6 +48,8 @@ public final class Heartbeat {
   private boolean urgentPingRequested;
   private long silenceNanos;
   private long noProgressNanos;
+  private long noAnswerNanos;
+  private long acknowledgementCount;
   private long unansweredNanos = NO_UNANSWERED_PING;
   private long minPongDelayNanos;
   private boolean messageSinceTick;
@@ -64,6 +72,8 @@ public final class Heartbeat {
   void restart() {
     silenceNanos = 0;
     noProgressNanos = 0;
+    noAnswerNanos = 0;
+    acknowledgementCount = 0;
     urgentPingRequested = true;
     unansweredNanos = NO_UNANSWERED_PING;
     minPongDelayNanos = SILENCE_TIMEOUT_NANOS;
@@ -119,6 +129,19 @@ public final class Heartbeat {
     sentBytes = totalSentBytes;
   }
 
+  /** Notes the connection's total before a tick. */
+  void recordAcknowledgements(long totalCount) {
+    if (totalCount != acknowledgementCount) {
+      acknowledgementCount = totalCount;
+      noAnswerNanos = 0;
+    }
+  }
+
+  /** A pong waits behind a backlog of invalidations, but an acknowledgement passes it. */
+  boolean isAcknowledgementDue() {
+    return noAnswerNanos >= ACKNOWLEDGEMENT_DELAY_NANOS;
+  }
+
   /**
    * No pong can pass a large invalidation, and a reconnection would start it again. The silence
    * timeout still applies.
@@ -138,6 +161,7 @@ public final class Heartbeat {
   }
 
   void recordPong(Pong pong, long nowNanos) {
+    noAnswerNanos = 0;
     minPongDelayNanos = Math.min(minPongDelayNanos, nowNanos - pong.sendNanos());
     if (pong.sendNanos() == lastPingNanos) {
       acknowledgedBytes = sentBytesAtLastPing;
@@ -184,11 +208,13 @@ public final class Heartbeat {
   /**
    * Counts one tick, and returns the reason to leave the server, or null to stay.
    *
-   * @param timeoutFactor multiplies both timeouts
+   * @param timeoutFactor multiplies the timeouts of silence and of progress
    */
   @Nullable String countTick(int timeoutFactor) {
     silenceNanos += getTickNanos();
     noProgressNanos += getTickNanos();
+    // On a slow link, an answer waits for the frames that are in flight.
+    noAnswerNanos += receivingPartialMessage ? 0 : getTickNanos();
     if (unansweredNanos != NO_UNANSWERED_PING) {
       unansweredNanos += getTickNanos();
     }
@@ -197,6 +223,9 @@ public final class Heartbeat {
     }
     if (noProgressNanos > timeoutFactor * NO_PROGRESS_TIMEOUT_NANOS) {
       return "no valid lease for " + TimeUnit.NANOSECONDS.toMillis(noProgressNanos) + " ms";
+    }
+    if (noAnswerNanos > NO_ANSWER_TIMEOUT_NANOS) {
+      return "no acknowledgement for " + TimeUnit.NANOSECONDS.toMillis(noAnswerNanos) + " ms";
     }
     return null;
   }

@@ -2,6 +2,7 @@ package dev.tidemark.client.session;
 
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Message;
+import dev.tidemark.protocol.wire.Lane;
 import dev.tidemark.transport.Connection;
 import dev.tidemark.transport.Connector;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -121,6 +122,24 @@ public final class Link {
 
   long getSentBytes() {
     return connection.getSentBytes();
+  }
+
+  long getUnsentBytesThrough(long requestId) {
+    return connection.getUnsentBytesThrough(requestId);
+  }
+
+  /** Returns whether a bulk message needs to wait neither for credit nor for a backlog. */
+  boolean hasSpareBulkCredit() {
+    return connection.getCredit(Lane.BULK) > 0 && connection.isWritable(Lane.BULK);
+  }
+
+  void requestAcknowledgement() {
+    connection.requestAcknowledgement();
+    flushNeeded = true;
+  }
+
+  long getAcknowledgementCount() {
+    return connection.getAcknowledgementCount();
   }
 
   /** Discards any later reply to the request, and stops its upload. */

@@ -121,6 +121,11 @@ public final class LinkManager {
     if (!pong.serverAddresses().isEmpty()) {
       servers.addMembers(link.address, pong.serverAddresses());
     }
+    if (state instanceof CatchingUp && !binding.getRecordWrite().isDone()) {
+      session.firstCatchUp.recordProgress(link);
+      var _ = binding.getRecordWrite().thenRun(() -> session.execute(heartbeat::requestUrgentPing));
+      return;
+    }
     if (state instanceof CatchingUp) {
       state = new Serving(link);
       servers.recordSuccess(link.address);
@@ -212,6 +217,8 @@ public final class LinkManager {
       case Serving(Link link) when lease.findGeneration() != null ->
           "the request to " + link.address + " is unanswered";
       case Serving(Link link) -> "the lease from " + link.address + " has expired";
+      case CatchingUp _ when !binding.getRecordWrite().isDone() ->
+          "waiting for the cache's disk to store the cluster's ID";
       case CatchingUp(Link link) -> "catching up with " + link.address;
       case Verifying _, Surveying _, Disconnected _ ->
           "not connected to any of "
@@ -303,6 +310,7 @@ public final class LinkManager {
 
   private void checkHeartbeat(Link link, long nowNanos) {
     heartbeat.recordTraffic(link.getReceivedBytes(), link.getSentBytes());
+    heartbeat.recordAcknowledgements(link.getAcknowledgementCount());
     if (link.isReceivingOrderedTransfer() && heartbeat.isReceivingPartialMessage()) {
       heartbeat.recordOrderedTransferProgress();
     }
@@ -316,6 +324,9 @@ public final class LinkManager {
       }
       disconnect(link, failure);
       return;
+    }
+    if (heartbeat.isAcknowledgementDue()) {
+      link.requestAcknowledgement();
     }
     boolean pingDue = heartbeat.isPingDue(nowNanos, link.hasRequestInFlight());
     if (pingDue) {

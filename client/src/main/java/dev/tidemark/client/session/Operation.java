@@ -18,6 +18,9 @@ public abstract class Operation<T> {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Like a long read, an upload survives one failover, but is not repeated indefinitely. */
+  private static final int MAX_UPLOAD_COUNT = 2;
+
   public final Session session;
   public final CompletableFuture<T> result;
 
@@ -25,6 +28,8 @@ public abstract class Operation<T> {
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private boolean retryScheduled;
   private @Nullable Refused lastRefusal;
+  private @Nullable Link uploadLink;
+  private int uploadCount;
 
   public Operation(Session session, Duration timeout) {
     this.session = session;
@@ -45,6 +50,28 @@ public abstract class Operation<T> {
     fail(
         new UnavailableException(
             "No server answered in time (" + describeObstacle() + "); nothing was saved"));
+  }
+
+  /** Notes that bytes of its request, or of one for which that waits, have left on {@code link}. */
+  final void recordUploadProgress(Link link) {
+    if (!link.equals(uploadLink)) {
+      uploadLink = link;
+      uploadCount++;
+    }
+    if (uploadCount <= MAX_UPLOAD_COUNT) {
+      restartTimeout();
+    }
+  }
+
+  /** Follows the progress of an upload. */
+  protected void restartTimeout() {
+    postponeDeadline(session.getNanos() + session.options.unavailableTimeout().toNanos());
+  }
+
+  public final void postponeDeadline(long minDeadlineNanos) {
+    if (minDeadlineNanos - deadlineNanos > 0) {
+      deadlineNanos = minDeadlineNanos;
+    }
   }
 
   public void onSessionStopped(RuntimeException cause) {
@@ -109,6 +136,8 @@ public abstract class Operation<T> {
 
   public final void restartAfterDelay(Refused refused) {
     lastRefusal = refused;
+    // A repetition on the same link counts as another upload.
+    uploadLink = null;
     if (retryScheduled) {
       return;
     }

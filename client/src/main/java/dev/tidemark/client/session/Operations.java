@@ -85,6 +85,11 @@ public final class Operations {
     }
   }
 
+  List<Operation<?>> listQueued(LockRequests.Kind kind) {
+    LockRequests lockRequests = lockRequestsByKind.get(kind);
+    return lockRequests == null ? List.of() : lockRequests.listQueued();
+  }
+
   void startWaiting() {
     if (!waiting.isEmpty()) {
       List.copyOf(waiting).forEach(this::startWhenServing);
@@ -103,11 +108,7 @@ public final class Operations {
 
   /** Lets no unfinished operation time out before {@code minDeadlineNanos}. */
   void postponeDeadlines(long minDeadlineNanos) {
-    for (Operation<?> operation : unfinished) {
-      if (minDeadlineNanos - operation.deadlineNanos > 0) {
-        operation.deadlineNanos = minDeadlineNanos;
-      }
-    }
+    unfinished.forEach(operation -> operation.postponeDeadline(minDeadlineNanos));
   }
 
   void expire(long nowNanos) {

@@ -1,11 +1,16 @@
 package dev.tidemark.client.session;
 
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.Message.DescribeObjects;
+import dev.tidemark.protocol.Message.ObjectDescriptions;
 import dev.tidemark.protocol.Message.PopularOids;
 import dev.tidemark.protocol.Message.ReadReport;
+import dev.tidemark.protocol.ObjectDescription;
 import dev.tidemark.protocol.Version;
+import dev.tidemark.tree.NodeLimits;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,12 @@ public final class Preloader {
   /** One batch is in flight at a time, so a miss waits behind little. */
   private static final int MAX_BATCH_OIDS = 32;
 
+  /**
+   * An object may have grown since its announcement, so its size is read at the load's snapshot. A
+   * popular object is smaller than this, but one that is stored as a patch is described with it.
+   */
+  private static final int MAX_OBJECT_BYTES = NodeLimits.MAX_NODE_BYTES;
+
   /** 32 MB/s, in which an object counts with its overhead: at most 8,000 objects a second. */
   private static final long NANOS_PER_BYTE = 31;
 
@@ -33,7 +44,7 @@ public final class Preloader {
   private final Session session;
   private final LoadFactory loads;
   private final LongArrayFIFOQueue queuedOids = new LongArrayFIFOQueue();
-  private @Nullable Operation<Version[]> currentLoad;
+  private @Nullable Operation<?> currentRequest;
   private long nextLoadNanos;
   private long lastAgingNanos;
   private long preloadedBytes;
@@ -68,7 +79,10 @@ public final class Preloader {
     }
     // This resumes after a lost lease, and after a restart of the session has cancelled a timer.
     loadNextBatch();
-    if (session.readReporter.isReportDue(nowNanos, pingSent) || (pingSent && preloadedBytes > 0)) {
+    // A report that waited for credit would delay the votes behind it.
+    if (link.hasSpareBulkCredit()
+        && (session.readReporter.isReportDue(nowNanos, pingSent)
+            || (pingSent && preloadedBytes > 0))) {
       sendReport(link);
     }
   }
@@ -84,7 +98,7 @@ public final class Preloader {
   }
 
   private void loadNextBatch() {
-    if ((currentLoad != null && !currentLoad.result.isDone())
+    if ((currentRequest != null && !currentRequest.result.isDone())
         || session.getNanos() - nextLoadNanos < 0
         || (queuedOids.isEmpty() && !moreOidsAvailable)) {
       return;
@@ -102,28 +116,53 @@ public final class Preloader {
       }
     }
     if (!missingOids.isEmpty()) {
-      startLoad(loads.createLoad(session, point, missingOids.toLongArray()));
-    } else if (moreOidsAvailable) {
+      describeBatch(point, missingOids.toLongArray());
+    } else if (moreOidsAvailable && link.hasSpareBulkCredit()) {
       moreOidsAvailable = false;
       sendReport(link);
     }
   }
 
-  private void startLoad(Operation<Version[]> load) {
-    currentLoad = load;
-    session.runWhenComplete(load.result, (versions, _) -> pauseAfterLoad(versions));
+  private void describeBatch(SnapshotPoint point, long[] oids) {
+    Call<ObjectDescriptions> call =
+        new Call<>(
+            session,
+            new DescribeObjects(point.tid(), oids),
+            ObjectDescriptions.class,
+            point.generation());
+    currentRequest = call;
+    session.runWhenComplete(
+        call.result,
+        (reply, _) -> loadSmallObjects(point, reply == null ? List.of() : reply.objects()));
+    session.startOperation(call);
+  }
+
+  private void loadSmallObjects(SnapshotPoint point, List<ObjectDescription> objects) {
+    List<ObjectDescription> smallObjects =
+        objects.stream().filter(object -> object.storedBytes() <= MAX_OBJECT_BYTES).toList();
+    if (smallObjects.isEmpty()) {
+      pauseAfterLoad(smallObjects, null);
+      return;
+    }
+    long[] oids = smallObjects.stream().mapToLong(ObjectDescription::oid).toArray();
+    Operation<Version[]> load = loads.createLoad(session, point, oids);
+    currentRequest = load;
+    session.runWhenComplete(load.result, (versions, _) -> pauseAfterLoad(smallObjects, versions));
     session.startOperation(load);
   }
 
   /** A failed load is not repeated, because its OIDs are announced again. */
-  private void pauseAfterLoad(Version @Nullable [] versions) {
-    currentLoad = null;
+  private void pauseAfterLoad(List<ObjectDescription> objects, Version @Nullable [] versions) {
+    currentRequest = null;
     long sizeBytes = (long) MAX_BATCH_OIDS * ReadReport.PRELOAD_OVERHEAD_BYTES;
     if (versions != null) {
-      sizeBytes = 0;
-      for (Version version : versions) {
-        byte[] envelope = version.envelope();
-        sizeBytes += ReadReport.PRELOAD_OVERHEAD_BYTES + (envelope == null ? 0 : envelope.length);
+      sizeBytes = (long) versions.length * ReadReport.PRELOAD_OVERHEAD_BYTES;
+      for (int index = 0; index < versions.length; index++) {
+        byte[] envelope = versions[index].envelope();
+        if (envelope != null) {
+          // The result omits the envelopes that exceed the load's limit.
+          sizeBytes += envelope.length > 0 ? envelope.length : objects.get(index).storedBytes();
+        }
       }
       session.counters.preloadedVersions.add(versions.length);
     }

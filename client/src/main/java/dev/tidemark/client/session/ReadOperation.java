@@ -76,10 +76,7 @@ public abstract class ReadOperation<T> extends Operation<T> {
 
   private void postponeDeadline() {
     stalledNanos = 0;
-    long nextDeadlineNanos = session.getNanos() + session.options.unavailableTimeout().toNanos();
-    if (nextDeadlineNanos - deadlineNanos > 0) {
-      deadlineNanos = nextDeadlineNanos;
-    }
+    restartTimeout();
   }
 
   private void restartWait() {

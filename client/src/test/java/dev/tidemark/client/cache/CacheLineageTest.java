@@ -24,7 +24,7 @@ class CacheLineageTest {
   @BeforeEach
   void useFirstCluster() {
     try (ObjectCache cache = openCache()) {
-      cache.recordCluster(ClusterIdentity.createInitial(DATABASE_ID));
+      cache.recordCluster(ClusterIdentity.createInitial(DATABASE_ID)).join();
       assertThat(cache.checkpoint(POSITION).join()).isTrue();
     }
   }

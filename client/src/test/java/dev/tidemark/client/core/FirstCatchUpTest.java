@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.UnavailableException;
 import dev.tidemark.client.cache.CacheLimits;
+import dev.tidemark.client.cache.MemoryCacheFiles;
 import dev.tidemark.client.cache.ObjectCaches;
 import dev.tidemark.client.session.SnapshotPoint;
 import dev.tidemark.protocol.Message.ChangeSummary;
@@ -13,6 +14,8 @@ import dev.tidemark.protocol.Message.Verdict;
 import dev.tidemark.protocol.OidSet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,28 @@ class FirstCatchUpTest extends ScriptedSession {
     server.answerLastPing();
 
     assertThat(getResult(snapshot).tid()).isEqualTo(core.getWatermark());
+  }
+
+  @Test
+  void connectWaitsUntilABackgroundThreadHasStoredTheClusterId() throws IOException {
+    closeClient();
+    MemoryCacheFiles files = new MemoryCacheFiles();
+    Queue<Runnable> diskTasks = new ArrayDeque<>();
+    startClient(
+        ObjectCaches.open(files, CacheLimits.ofCapacity(1 << 20), diskTasks::add, new Random(1)));
+    CompletableFuture<SnapshotPoint> snapshot = core.chooseSnapshot();
+    server.expect(Hello.class);
+    welcome(Verdict.RESET, START_TID);
+    idle(UNAVAILABLE_TIMEOUT.multipliedBy(2));
+    assertThat(files.readLineage()).isEmpty();
+    assertThat(snapshot).isNotDone();
+
+    diskTasks.remove().run();
+    assertThat(server.getLastPing().urgent()).isTrue();
+    server.answerLastPing();
+
+    assertThat(files.readLineage()).contains(DATABASE.toString());
+    assertThat(getResult(snapshot).tid()).isEqualTo(START_TID);
   }
 
   @Test

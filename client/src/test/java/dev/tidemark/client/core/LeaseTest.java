@@ -93,6 +93,33 @@ class LeaseTest extends ScriptedSession {
   }
 
   @Test
+  void invalidationsDoNotHoldAConnectionOnWhichNothingReachesTheServer() {
+    welcome(Verdict.RESUME, breakConnection().position().tid());
+    ScriptedConnection stalled = server;
+    stalled.acknowledging = false;
+    int batchCount = 0;
+    for (; !stalled.isClosed() && batchCount < 100; batchCount++) {
+      invalidate(core.getWatermark() + 1, Y);
+      scheduler.advance(Duration.ofMillis(500));
+    }
+
+    assertThat(batchCount).isBetween(19, 21);
+  }
+
+  @Test
+  void acknowledgementMayWaitBehindABacklogOnASlowLink() {
+    welcome(Verdict.RESUME, breakConnection().position().tid());
+    server.acknowledging = false;
+    server.receivingOrderedTransfer = true;
+    for (int count = 0; count < 300; count++) {
+      server.receivedBytes += 1000;
+      scheduler.advance(Duration.ofMillis(100));
+    }
+
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
   void latestSnapshotWaitsForAPingSentAfterTheCall() {
     scheduler.advance(Duration.ofMillis(500));
     Pong earlier = new Pong(server.getLastPing().sendNanos());

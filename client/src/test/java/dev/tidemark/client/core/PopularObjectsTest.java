@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.core.ScriptedConnection.Request;
 import dev.tidemark.client.session.ReadReporter;
+import dev.tidemark.protocol.Message.DescribeObjects;
 import dev.tidemark.protocol.Message.Fetched;
 import dev.tidemark.protocol.Message.Load;
 import dev.tidemark.protocol.Message.Loaded;
+import dev.tidemark.protocol.Message.ObjectDescriptions;
 import dev.tidemark.protocol.Message.PopularOids;
 import dev.tidemark.protocol.Message.ReadReport;
+import dev.tidemark.protocol.ObjectDescription;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.Version;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -111,6 +116,7 @@ class PopularObjectsTest extends ScriptedSession {
   void preloadSkipsCachedObjectsAndRespectsAnOvertakingInvalidation() {
     cacheVersion(X, 5);
     server.push(new PopularOids(new long[] {X, Y, 3}, false));
+    answerDescription(_ -> 100);
     Request<Load> request = server.expect(Load.class);
     assertThat(request.message().oids()).containsExactly(Y, 3);
     invalidate(20, Y);
@@ -126,6 +132,7 @@ class PopularObjectsTest extends ScriptedSession {
   void preloadsArePacedAndTheirEndAsksForMore() {
     server.push(new PopularOids(LongStream.range(100, 164).toArray(), true));
     for (int batch = 0; batch < 2; batch++) {
+      answerDescription(_ -> 100);
       Request<Load> request = server.expect(Load.class);
       server.expectNothing();
       answerLoad(request);
@@ -137,6 +144,54 @@ class PopularObjectsTest extends ScriptedSession {
     ReadReport report = server.expect(ReadReport.class).message();
     assertThat(report.preloading()).isFalse();
     assertThat(report.preloadedBytes()).isGreaterThan(64 * ReadReport.PRELOAD_OVERHEAD_BYTES);
+  }
+
+  @Test
+  void objectThatHasGrownSinceItsAnnouncementIsNotPreloaded() {
+    server.push(new PopularOids(new long[] {X, Y}, false));
+    answerDescription(oid -> oid == X ? 30 << 20 : 100);
+
+    assertThat(server.expect(Load.class).message().oids()).containsExactly(Y);
+  }
+
+  @Test
+  void preloadsContinueAfterABatchOfGrownObjects() {
+    server.push(new PopularOids(LongStream.rangeClosed(100, 132).toArray(), false));
+    answerDescription(_ -> 30 << 20);
+    server.expectNothing();
+    scheduler.advance(Duration.ofMillis(5));
+    answerDescription(_ -> 100);
+
+    assertThat(server.expect(Load.class).message().oids()).containsExactly(132);
+  }
+
+  @Test
+  void noReportIsQueuedWithoutCredit() {
+    cacheVersion(X, 5);
+    server.creditBytes = 0;
+    for (int count = 0; count < 10; count++) {
+      Snapshot snapshot = begin();
+      expectHit(snapshot, X, 5);
+      snapshot.close();
+      idle(PING_INTERVAL);
+    }
+    server.expectNothing();
+
+    server.creditBytes = 1;
+    idle(PING_INTERVAL);
+
+    assertThat(server.expect(ReadReport.class).message().readCount()).isEqualTo(10);
+  }
+
+  private void answerDescription(LongToIntFunction sizes) {
+    Request<DescribeObjects> request = server.expect(DescribeObjects.class);
+    server.reply(
+        request,
+        new ObjectDescriptions(
+            Arrays.stream(request.message().oids())
+                .mapToObj(
+                    oid -> new ObjectDescription(oid, 5, ObjectKind.PLAIN, sizes.applyAsInt(oid)))
+                .toList()));
   }
 
   private void pushVersion(long oid, long startTid, long publishedTid) {

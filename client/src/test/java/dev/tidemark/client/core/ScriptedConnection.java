@@ -35,6 +35,15 @@ public final class ScriptedConnection implements Connection {
 
   long sentBytes;
   long unsentBytes;
+  int creditBytes = Integer.MAX_VALUE;
+
+  /** The result of {@link #getUnsentBytesThrough} for every request. */
+  long unsentUploadBytes;
+
+  /** Whether the client's bytes reach the server's transport. */
+  boolean acknowledging = true;
+
+  private long acknowledgementCount;
   public boolean receivingOrderedTransfer;
 
   /** Runs after each message has been queued. */
@@ -111,6 +120,21 @@ public final class ScriptedConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytesThrough(long requestId) {
+    return unsentUploadBytes;
+  }
+
+  @Override
+  public void requestAcknowledgement() {
+    acknowledgementCount += acknowledging ? 1 : 0;
+  }
+
+  @Override
+  public long getAcknowledgementCount() {
+    return acknowledgementCount;
+  }
+
+  @Override
   public boolean isReceivingOrderedTransfer() {
     return receivingOrderedTransfer;
   }
@@ -164,6 +188,11 @@ public final class ScriptedConnection implements Connection {
   @Override
   public boolean isWritable(Lane lane) {
     return true;
+  }
+
+  @Override
+  public int getCredit(Lane lane) {
+    return creditBytes;
   }
 
   @Override

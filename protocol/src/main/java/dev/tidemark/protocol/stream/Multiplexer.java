@@ -56,6 +56,7 @@ public final class Multiplexer {
   private final ReceiveLane bulkInput = new ReceiveLane();
   private final IncomingTransfers incomingTransfers;
   private final FrameReader.Visitor visitor = new FrameVisitor();
+  private long acknowledgementCount;
 
   /**
    * Creates an end that writes its frames to {@code writer}.
@@ -104,7 +105,7 @@ public final class Multiplexer {
     if (frameBytes == FrameWriter.TOO_LARGE) {
       getOutput(lane).addTransfer(requestId, EncodedMessage.encode(message), () -> {});
     } else {
-      getOutput(lane).admitLastFrame(frameBytes);
+      getOutput(lane).admitLastFrame(requestId, frameBytes);
     }
   }
 
@@ -114,7 +115,7 @@ public final class Multiplexer {
     if (message.getTotalBytes() > limits.frameBytes()) {
       bulkOutput.addTransfer(requestId, message, onReleased);
     } else {
-      bulkOutput.admitLastFrame(writer.writeMessage(requestId, message));
+      bulkOutput.admitLastFrame(requestId, writer.writeMessage(requestId, message));
       onReleased.run();
     }
   }
@@ -201,6 +202,16 @@ public final class Multiplexer {
     return writer.getBufferedBytes()
         + orderedOutput.getBacklogBytes()
         + bulkOutput.getBacklogBytes();
+  }
+
+  /** Returns the unsent bytes of a bulk message and of those before it, or 0 if it was sent. */
+  public long getUnsentBytesThrough(long requestId) {
+    return bulkOutput.getUnsentBytesThrough(requestId);
+  }
+
+  /** Returns how many requests for credit the remote end has answered. */
+  public long getAcknowledgementCount() {
+    return acknowledgementCount;
   }
 
   /**
@@ -311,6 +322,7 @@ public final class Multiplexer {
       output.getWindow().recordCredit(receivedBytes);
       if (requested) {
         output.getWindow().recordAnswer(clock.getAsLong());
+        acknowledgementCount++;
       }
       output.requestCreditIfDue();
     }

@@ -24,7 +24,7 @@ final class SendLane {
 
   sealed interface Entry {}
 
-  private record Frame(byte[] bytes) implements Entry {}
+  private record Frame(long requestId, byte[] bytes) implements Entry {}
 
   /** A message that exceeds one frame. */
   final class Transfer implements Entry, OutgoingTransfer {
@@ -130,7 +130,7 @@ final class SendLane {
   }
 
   /** Leaves the frame that was just written in place if it may be sent, and otherwise queues it. */
-  void admitLastFrame(int frameBytes) {
+  void admitLastFrame(long requestId, int frameBytes) {
     boolean mayPass =
         lane == Lane.ORDERED
             || (writer.getBufferedBytes() - frameBytes < limits.getWriteBatchBytes()
@@ -138,7 +138,7 @@ final class SendLane {
     if (mayPass && queue.isEmpty() && window.getCredit() > 0) {
       recordFrame(frameBytes);
     } else {
-      queue.add(new Frame(writer.removeLastFrame(frameBytes)));
+      queue.add(new Frame(requestId, writer.removeLastFrame(frameBytes)));
       queuedFrameBytes += frameBytes;
     }
   }
@@ -192,7 +192,7 @@ final class SendLane {
     if (!isQueueSendable() || (frameTurnBytes >= window.getChunkBytes() && hasSendableTransfer())) {
       frameTurnBytes = 0;
       writeChunk(selectTransfer());
-    } else if (queue.element() instanceof Frame(byte[] bytes)) {
+    } else if (queue.element() instanceof Frame(long _, byte[] bytes)) {
       queue.remove();
       queuedFrameBytes -= bytes.length;
       frameTurnBytes = Math.min(frameTurnBytes + bytes.length, limits.frameBytes());
@@ -222,6 +222,27 @@ final class SendLane {
   /** Returns the unsent bytes, other than those of transfers in parts. */
   long getBacklogBytes() {
     return queuedFrameBytes + wholeTransferBytes;
+  }
+
+  /** Counts the earlier frames for a frame, and the earlier transfers for a transfer. */
+  long getUnsentBytesThrough(long requestId) {
+    long unsentBytes = 0;
+    for (Transfer transfer : transfers) {
+      unsentBytes += transfer.message.getTotalBytes() - transfer.sentBytes;
+      if (transfer.requestId == requestId) {
+        return unsentBytes;
+      }
+    }
+    unsentBytes = 0;
+    for (Entry entry : queue) {
+      if (entry instanceof Frame frame) {
+        unsentBytes += frame.bytes().length;
+        if (frame.requestId() == requestId) {
+          return unsentBytes;
+        }
+      }
+    }
+    return 0;
   }
 
   /**

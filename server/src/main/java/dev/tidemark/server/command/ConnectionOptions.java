@@ -36,7 +36,7 @@ public final class ConnectionOptions {
       names = "--timeout",
       paramLabel = "DURATION",
       defaultValue = "10s",
-      description = "Timeout of each request. Default: 10s.")
+      description = "How long a request waits without any part of a reply. Default: 10s.")
   private Duration timeout;
 
   @Option(

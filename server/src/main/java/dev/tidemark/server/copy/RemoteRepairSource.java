@@ -15,7 +15,8 @@ import java.util.function.Function;
 
 /**
  * Fetches versions over control connections. A version that may be large has a timeout for its
- * size, but only while the peer answers probes. Thread-safe.
+ * size, but only while the peer answers probes. That timeout also applies while bytes arrive,
+ * because another peer may be faster. Thread-safe.
  */
 public final class RemoteRepairSource implements RepairSource, AutoCloseable {
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(1);
@@ -48,15 +49,17 @@ public final class RemoteRepairSource implements RepairSource, AutoCloseable {
             });
     Thread.startVirtualThread(transfer);
     try {
-      return waitForTransfer(transfer, peer);
+      // PeerConnections makes two attempts.
+      return waitForTransfer(transfer, peer, timeout.multipliedBy(2));
     } finally {
       transfer.cancel(/* mayInterruptIfRunning= */ true);
     }
   }
 
   /** Fails as soon as {@code peer} misses the base timeout for a request with a small reply. */
-  private Version waitForTransfer(Future<Version> transfer, Member peer) {
-    while (true) {
+  private Version waitForTransfer(Future<Version> transfer, Member peer, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < timeout.toNanos()) {
       try {
         return transfer.get(PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
@@ -71,6 +74,9 @@ public final class RemoteRepairSource implements RepairSource, AutoCloseable {
         throw new ControlException(ErrorCode.UNAVAILABLE, peer.clientAddress() + ": interrupted");
       }
     }
+    throw new ControlException(
+        ErrorCode.UNAVAILABLE,
+        "%s: no complete reply within %s ms".formatted(peer.clientAddress(), timeout.toMillis()));
   }
 
   private static Version sendRequest(

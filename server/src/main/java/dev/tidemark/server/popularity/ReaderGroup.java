@@ -26,7 +26,6 @@ final class ReaderGroup {
   static final int UNRANKABLE = -1;
 
   private static final int UNKNOWN_SIZE = 0;
-  private static final int WRITES_PER_SIZE_CHECK = 8;
   private static final int RECORD_OVERHEAD_BYTES = 40;
 
   /** A cache has one index entry for this many bytes, so a smaller object costs no less. */
@@ -70,7 +69,6 @@ final class ReaderGroup {
     float readDeficit;
     int roundReadCount;
     int sizeBytes = UNKNOWN_SIZE;
-    byte writeSequence;
     byte tier = Ranking.NO_TIER;
 
     Entry(long oid) {
@@ -137,9 +135,7 @@ final class ReaderGroup {
     Entry entry = entriesByOid.get(oid);
     if (entry != null) {
       entry.writeCount++;
-      if (entry.sizeBytes == UNRANKABLE || ++entry.writeSequence % WRITES_PER_SIZE_CHECK == 0) {
-        entry.sizeBytes = UNKNOWN_SIZE;
-      }
+      entry.sizeBytes = UNKNOWN_SIZE;
       if (entry.tier != Ranking.NO_TIER) {
         tiers[entry.tier].roundWriteCount++;
       }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.client.BlobUpload;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
@@ -19,11 +20,15 @@ import dev.tidemark.server.status.ServerStatus;
 import dev.tidemark.testing.FreePorts;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.control.ControlClient;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients and servers that stop, restart and return. */
 class OutageTest {
@@ -47,6 +52,48 @@ class OutageTest {
         assertThat(loadText(open, oid)).isEqualTo("cached");
       }
       assertThat(client.getStatistics().missCount()).isZero();
+    }
+  }
+
+  /** At these offsets, the upload next needs its first snapshot, OIDs, and only a commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4 << 20, 6 << 20})
+  void uploadOutlastsAnOutageLongerThanUnavailableTimeout(int outageOffset) throws Exception {
+    byte[] content = BlobTest.createContent(10 << 20);
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client =
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .ignoreException(UnavailableException.class)
+                .until(
+                    server
+                            .createClientBuilder()
+                            .unavailableTimeout(Duration.ofMillis(500))
+                            .retryTimeout(Duration.ofMinutes(2))
+                        ::connect,
+                    _ -> true);
+        BlobUpload upload = client.startBlobUpload()) {
+      upload.getOutputStream().write(content, 0, outageOffset);
+      server.setReachable(false);
+      await().until(() -> !client.getStatistics().serving());
+      FutureTask<Long> blobOid =
+          new FutureTask<>(
+              () -> {
+                upload
+                    .getOutputStream()
+                    .write(content, outageOffset, content.length - outageOffset);
+                return client.run((Transaction transaction) -> transaction.createBlob(upload));
+              });
+      Thread.ofPlatform().start(blobOid);
+      for (int count = 0; count < 3; count++) {
+        assertThatThrownBy(client::beginRead).isInstanceOf(UnavailableException.class);
+      }
+      server.setReachable(true);
+
+      long oid = blobOid.get();
+      try (InputStream stream = client.read((ReadTransaction snapshot) -> snapshot.openBlob(oid))) {
+        assertThat(stream.readAllBytes()).isEqualTo(content);
+      }
     }
   }
 

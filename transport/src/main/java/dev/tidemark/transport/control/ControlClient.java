@@ -18,10 +18,10 @@ import dev.tidemark.transport.socket.SocketTransport;
 import dev.tidemark.transport.tls.TlsCredentials;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking requests on one control connection, for operator commands and store copy. It does not
  * reconnect. Thread-safe; never call it on an event loop.
+ *
+ * <p>A request times out once no part of its own or an earlier request's reply has arrived for the
+ * timeout. The earlier requests are finite, so one that is never answered still times out.
  */
 public final class ControlClient implements AutoCloseable {
   private static final String NAME = "control";
@@ -42,9 +45,7 @@ public final class ControlClient implements AutoCloseable {
   private final Runnable closeAction;
   private final Exchange exchange;
 
-  /**
-   * Connects at the first request, on a thread of its own. {@code timeout} applies to each request.
-   */
+  /** Connects at the first request, on a thread of its own. */
   public static ControlClient connect(String address, Duration timeout) {
     return connect(address, null, timeout);
   }
@@ -111,10 +112,9 @@ public final class ControlClient implements AutoCloseable {
    * @throws ControlException if the server refuses, the connection closes or the timeout passes
    */
   public <R extends Message> R call(Message request, Class<R> replyType) {
-    PendingRequest pending =
-        new PendingRequest(request, new CompletableFuture<>(), new ArrayList<>());
+    PendingRequest pending = new PendingRequest(request);
     scheduler.execute(() -> exchange.send(pending));
-    Message reply = awaitReply(pending.reply());
+    Message reply = awaitReply(pending);
     if (replyType.isInstance(reply)) {
       return replyType.cast(reply);
     }
@@ -131,23 +131,35 @@ public final class ControlClient implements AutoCloseable {
     closeAction.run();
   }
 
-  private Message awaitReply(CompletableFuture<Message> reply) {
-    try {
-      return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return new Refused(ErrorCode.UNAVAILABLE, "interrupted");
-    } catch (TimeoutException | ExecutionException _) {
-      return new Refused(ErrorCode.UNAVAILABLE, "no reply within " + timeout.toMillis() + " ms");
+  private Message awaitReply(PendingRequest pending) {
+    long remainingNanos = timeout.toNanos();
+    while (remainingNanos > 0) {
+      try {
+        return pending.reply.get(remainingNanos, TimeUnit.NANOSECONDS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return new Refused(ErrorCode.UNAVAILABLE, "interrupted");
+      } catch (TimeoutException | ExecutionException _) {
+        remainingNanos = timeout.toNanos() - (System.nanoTime() - pending.progressNanos);
+      }
+    }
+    return new Refused(ErrorCode.UNAVAILABLE, "no reply within " + timeout.toMillis() + " ms");
+  }
+
+  private static final class PendingRequest {
+    final Message request;
+    final CompletableFuture<Message> reply = new CompletableFuture<>();
+    final List<Version> versions = new ArrayList<>();
+    volatile long progressNanos = System.nanoTime();
+
+    PendingRequest(Message request) {
+      this.request = request;
     }
   }
 
-  private record PendingRequest(
-      Message request, CompletableFuture<Message> reply, List<Version> versions) {}
-
   /** The state that the scheduler owns. */
   private final class Exchange implements ConnectionHandler {
-    private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+    private final NavigableMap<Long, PendingRequest> pendingRequests = new TreeMap<>();
     private final Connector connector;
     private final @Nullable UUID clusterId;
     private @Nullable Connection connection;
@@ -161,7 +173,7 @@ public final class ControlClient implements AutoCloseable {
 
     void send(PendingRequest pending) {
       if (closure != null) {
-        pending.reply().complete(closure);
+        pending.reply.complete(closure);
         return;
       }
       // The hello and the first request share one write. A second write to a server that has
@@ -172,7 +184,7 @@ public final class ControlClient implements AutoCloseable {
         connection.send(0, new ControlHello(NAME, clusterId));
       }
       pendingRequests.put(++lastRequestId, pending);
-      connection.send(lastRequestId, pending.request());
+      connection.send(lastRequestId, pending.request);
       connection.flush();
     }
 
@@ -193,16 +205,25 @@ public final class ControlClient implements AutoCloseable {
       if (pending == null) {
         return;
       }
+      onChunk(requestId);
       Message reply = message;
-      if (message instanceof Loaded part && pending.request() instanceof Load load) {
-        pending.versions().addAll(part.versions());
-        if (pending.versions().size() < load.oids().length) {
+      if (message instanceof Loaded part && pending.request instanceof Load load) {
+        pending.versions.addAll(part.versions());
+        if (pending.versions.size() < load.oids().length) {
           return;
         }
-        reply = new Loaded(pending.versions());
+        reply = new Loaded(pending.versions);
       }
       pendingRequests.remove(requestId);
-      pending.reply().complete(reply);
+      pending.reply.complete(reply);
+    }
+
+    @Override
+    public void onChunk(long requestId) {
+      long nowNanos = System.nanoTime();
+      for (PendingRequest pending : pendingRequests.tailMap(requestId).values()) {
+        pending.progressNanos = nowNanos;
+      }
     }
 
     @Override
@@ -214,7 +235,7 @@ public final class ControlClient implements AutoCloseable {
 
     private void failRequests(Refused refusal) {
       closure = Objects.requireNonNullElse(closure, refusal);
-      pendingRequests.values().forEach(pending -> pending.reply().complete(refusal));
+      pendingRequests.values().forEach(pending -> pending.reply.complete(refusal));
       pendingRequests.clear();
     }
   }

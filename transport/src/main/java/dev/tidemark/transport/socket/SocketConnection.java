@@ -274,6 +274,23 @@ public final class SocketConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytesThrough(long requestId) {
+    return multiplexer.getUnsentBytesThrough(requestId);
+  }
+
+  @Override
+  public void requestAcknowledgement() {
+    if (closeReason == null && preambleReceived) {
+      multiplexer.measureRoundTrip();
+    }
+  }
+
+  @Override
+  public long getAcknowledgementCount() {
+    return multiplexer.getAcknowledgementCount();
+  }
+
+  @Override
   public long getReceivedBytes() {
     return stream.getReceivedBytes();
   }
