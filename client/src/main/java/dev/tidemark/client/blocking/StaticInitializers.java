@@ -33,6 +33,7 @@ public final class StaticInitializers {
       client.blocking.ListenerQueue
       client.blocking.PlainAttempt
       client.blocking.RetryDetector
+      client.blocking.TransactionAdmission
       client.blocking.TransactionMonitor
       client.blocking.TransactionRunner
       client.blocking.UndoWriter
