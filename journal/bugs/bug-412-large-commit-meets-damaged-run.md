@@ -79,6 +79,13 @@ bulk load's time, whatever the disk. It holds one run's index and one read buffe
 | No limit on the scan | A commit of 1 MiB to an index of 300 GB would wait for a read of all of it |
 | All members agree to skip after the failure | Complete, and free without damage. Waiting for every member is no objection, since one that is down may have the block. But the decision lies behind the blocked entry, must bind members that restart, lose their disks or replay later, and so is a second consensus protocol. It needs a model first |
 
+Its cost on one server with `-Xmx1g` and four CPUs of a busy host, in three alternating runs, is within the noise:
+
+| Load of one run map | Before: seconds; the server's CPU seconds | After |
+|---|---|---|
+| 90 commits of 4 MB from four threads | 8.2, 10.0, 8.7; 22.5, 27.1, 21.3 | 8.8, 9.0, 8.2; 23.6, 21.4, 20.0 |
+| 30,000 commits of 20 keys from 32 threads | 4.8, 6.0, 6.1; 12.0, 15.3, 15.7 | 5.2, 5.4, 7.2; 12.9, 14.6, 18.7 |
+
 ### What remains
 
 A server stops only if it lacks an input and no peer supplies it. With the check, that takes one of these:

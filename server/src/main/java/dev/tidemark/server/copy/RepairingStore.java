@@ -24,6 +24,7 @@ public final class RepairingStore extends ForwardingObjectStore {
   private final Supplier<List<Member>> peers;
   private final Runnable onRepair;
   private final PeerRetries retries = new PeerRetries();
+  private final LargeVersionLock largeVersionLock = new LargeVersionLock();
 
   public RepairingStore(
       ObjectStore store, RepairSource source, Supplier<List<Member>> peers, Runnable onRepair) {
@@ -35,6 +36,16 @@ public final class RepairingStore extends ForwardingObjectStore {
 
   @Override
   public Version load(long oid, long snapshotTid) {
+    try {
+      return store.load(oid, snapshotTid);
+    } catch (DamagedRecordException _) {
+      return largeVersionLock.runLoad(
+          store.estimateLoadBytes(oid, snapshotTid), () -> loadOrRepair(oid, snapshotTid));
+    }
+  }
+
+  /** Another thread may have repaired the version while this one waited. */
+  private Version loadOrRepair(long oid, long snapshotTid) {
     try {
       return store.load(oid, snapshotTid);
     } catch (DamagedRecordException damage) {

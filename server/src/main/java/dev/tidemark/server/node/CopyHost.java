@@ -86,7 +86,7 @@ final class CopyHost implements CopyReceiver.Host, AutoCloseable {
 
   private Version readOwnVersion(RepairRequest request) {
     try {
-      return replica.get().readVersion(request);
+      return replica.get().getRepairResponder().readVersion(request);
     } catch (ControlException | DamagedRecordException | UncheckedIOException failure) {
       // This state applies nothing more, so a repetition cannot succeed.
       throw new ControlException(ErrorCode.DAMAGED_RECORD, String.valueOf(failure.getMessage()));

@@ -369,7 +369,7 @@ final class ReplicaHolder implements LogListener, AutoCloseable {
     commands.register(
         RepairRequest.COMMAND,
         Role.SERVER,
-        body -> RepairRequest.encodeReply(replica.readVersion(RepairRequest.decodeRequest(body))));
+        body -> replica.getRepairResponder().createReply(RepairRequest.decodeRequest(body)));
   }
 
   private final class StateExporter implements CopyExports.Exporter {

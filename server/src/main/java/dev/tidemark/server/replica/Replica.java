@@ -4,7 +4,6 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.base.HeapShare;
 import dev.tidemark.base.io.Disk;
 import dev.tidemark.base.io.DurableFiles;
-import dev.tidemark.protocol.Version;
 import dev.tidemark.replication.ClusterKind;
 import dev.tidemark.server.ServerCore;
 import dev.tidemark.server.commit.spool.Spool;
@@ -14,7 +13,7 @@ import dev.tidemark.server.context.ServerEnvironment;
 import dev.tidemark.server.copy.CopyExports.ExportedState;
 import dev.tidemark.server.copy.PeerBackedChangeLog;
 import dev.tidemark.server.copy.RemoteRepairSource;
-import dev.tidemark.server.copy.RepairRequest;
+import dev.tidemark.server.copy.RepairResponder;
 import dev.tidemark.server.copy.RepairingStore;
 import dev.tidemark.server.copy.Scrubber;
 import dev.tidemark.server.directory.StateDirectory;
@@ -24,9 +23,7 @@ import dev.tidemark.server.state.NodeCachingStore;
 import dev.tidemark.server.state.NodeWorkers;
 import dev.tidemark.server.state.ReplicatedState;
 import dev.tidemark.storage.ChangeLog;
-import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.FileChangeLog;
-import dev.tidemark.storage.ForwardingObjectStore;
 import dev.tidemark.storage.ObjectStore;
 import dev.tidemark.storage.segment.NodeMirrorRebuilder;
 import dev.tidemark.storage.segment.NodeMirroringStore;
@@ -52,7 +49,7 @@ public final class Replica implements AutoCloseable {
   private final Resources resources = new Resources();
   private final SegmentObjectStore store;
   private final ObjectStore mirroredStore;
-  private final NodeCachingStore nodeCache;
+  private final RepairResponder repairResponder;
   private final ChangeLog changeLog;
   private final ServerCore core;
   private final JobThrottle jobThrottle;
@@ -83,7 +80,7 @@ public final class Replica implements AutoCloseable {
               resources.add(new RemoteRepairSource(node::createPeerConnections)),
               node::listPeers,
               () -> getCore().getCounters().damagedRecords.increment());
-      nodeCache =
+      NodeCachingStore nodeCache =
           new NodeCachingStore(
               repairingStore,
               HeapShare.NODE_CACHE.getBytes(),
@@ -119,6 +116,7 @@ public final class Replica implements AutoCloseable {
               node.adminCommands(),
               node.failureHandler());
       core = new ServerCore(config.createServerSettings(), environment, checkpoint, formatGate);
+      repairResponder = new RepairResponder(store, nodeCache, core::getState);
       resources.add(() -> core.close().join());
       core.setCommitGuard(
           new ReplayGuard(
@@ -170,8 +168,8 @@ public final class Replica implements AutoCloseable {
     return mirroredStore;
   }
 
-  public Version readVersion(RepairRequest request) {
-    return request.readVersion(new CacheBackedStore(store, nodeCache), core::getState);
+  public RepairResponder getRepairResponder() {
+    return repairResponder;
   }
 
   public ChangeLog getChangeLog() {
@@ -217,29 +215,6 @@ public final class Replica implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
-  }
-
-  /** A vote accepts a cached node unread, so the members that lack it need that copy. */
-  private static final class CacheBackedStore extends ForwardingObjectStore {
-    private final NodeCachingStore nodeCache;
-
-    CacheBackedStore(ObjectStore store, NodeCachingStore nodeCache) {
-      super(store);
-      this.nodeCache = nodeCache;
-    }
-
-    @Override
-    public Version load(long oid, long snapshotTid) {
-      try {
-        return store.load(oid, snapshotTid);
-      } catch (DamagedRecordException damage) {
-        Version cached = nodeCache.findCachedVersion(oid, snapshotTid);
-        if (cached == null) {
-          throw damage;
-        }
-        return cached;
-      }
-    }
   }
 
   /** The queue needs no bound of its own: each session bounds the tasks that it has outstanding. */
