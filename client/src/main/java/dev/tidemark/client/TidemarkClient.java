@@ -77,8 +77,9 @@ public interface TidemarkClient extends AutoCloseable {
    * Runs {@code body} in a transaction, commits it and returns the body's result. An attempt that
    * was definitely not saved for a transient reason (a conflict, an unavailable cluster, a
    * reclaimed snapshot) is repeated until {@code retryTimeout}, so <b>the body may run more than
-   * once</b>; put side effects in {@link Transaction#afterCommit}. An unknown outcome is never
-   * retried. The body may commit or abort by itself.
+   * once</b>; put side effects in {@link Transaction#afterCommit}. A refusal by an overloaded
+   * cluster is retried at most twice, and an unknown outcome never. The body may commit or abort by
+   * itself.
    *
    * @throws IllegalStateException if this thread is inside another {@code run} of this client whose
    *     commit is not saved yet
@@ -104,6 +105,9 @@ public interface TidemarkClient extends AutoCloseable {
    * Runs {@code body} in a read-only transaction, with the retries of {@code run}. Inside a {@code
    * run} of this client and thread that has not ended, it passes that transaction, with its writes.
    * {@link #beginRead} gives a separate snapshot there.
+   *
+   * @throws TidemarkException instead of a retry, if the body fails after a {@code run} of this
+   *     client and thread that may have committed
    */
   <R extends @Nullable Object> R read(TransactionFunction<ReadTransaction, R> body);
 

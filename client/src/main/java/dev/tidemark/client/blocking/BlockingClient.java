@@ -64,6 +64,7 @@ public final class BlockingClient implements InternalClient {
   private final Listeners listeners;
   private final TransactionMonitor monitor;
   private final RetryDetector retryDetector;
+  private final NestedRunGuard nestedRunGuard = new NestedRunGuard();
   private final Runnable releaseResources;
   private final ScopedValue<BlockingTransaction> runningAttempt = ScopedValue.newInstance();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -145,7 +146,7 @@ public final class BlockingClient implements InternalClient {
               + " the outer body is repeated. Pass the outer transaction instead, move the call to"
               + " afterCommit, or call runIndependently");
     }
-    return runIndependently(body);
+    return nestedRunGuard.callRun(() -> runIndependently(body));
   }
 
   @Override
@@ -159,7 +160,8 @@ public final class BlockingClient implements InternalClient {
     if (runningAttempt.isBound() && runningAttempt.get().isUndecided()) {
       return body.apply(runningAttempt.get());
     }
-    return new TransactionRunner(core, options.retryTimeout(), monitor).read(this::beginRead, body);
+    return new TransactionRunner(core, options.retryTimeout(), monitor)
+        .read(this::beginRead, snapshot -> nestedRunGuard.callReadBody(() -> body.apply(snapshot)));
   }
 
   @Override

@@ -6,20 +6,28 @@ import static dev.tidemark.testkit.client.Texts.readLatestText;
 import static dev.tidemark.testkit.client.Texts.storeText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.client.Change;
 import dev.tidemark.client.InvalidationListener;
+import dev.tidemark.client.ObjectReader;
 import dev.tidemark.client.ReadTransaction;
+import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.client.TidemarkException;
 import dev.tidemark.client.Transaction;
+import dev.tidemark.client.TransactionFunction;
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +133,50 @@ class CallbacksTest {
     assertThat(readLatestText(client, oid)).isEqualTo("independent");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readIsNotRepeatedAfterItsBodyHasCommitted(boolean runsInInnerRead) {
+    for (TidemarkException failure :
+        List.of(new UnavailableException("injected"), new SnapshotTooOldException("injected"))) {
+      List<Transaction> commits = new ArrayList<>();
+      TransactionFunction<ReadTransaction, Boolean> body =
+          _ -> {
+            commits.add(runsInInnerRead ? client.read(_ -> runStore("inner")) : runStore("nested"));
+            if (commits.size() == 1) {
+              throw failure;
+            }
+            return true;
+          };
+
+      assertThatThrownBy(() -> client.read(body))
+          .isExactlyInstanceOf(TidemarkException.class)
+          .hasMessageContaining("stay saved")
+          .hasCause(failure);
+      assertThat(commits).hasSize(1);
+    }
+  }
+
+  @Test
+  void readIsRepeatedAfterAnIndependentRunAndAfterTheRunsOfAnOuterRead() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    TransactionFunction<ReadTransaction, Boolean> innerBody =
+        _ -> {
+          client.runIndependently(tx -> tx.store(oid, encode("independent")));
+          if (attemptCount.incrementAndGet() == 1) {
+            throw new UnavailableException("injected");
+          }
+          return true;
+        };
+
+    client.read(
+        _ -> {
+          runStore("outer");
+          return client.read(innerBody);
+        });
+
+    assertThat(attemptCount).hasValue(2);
+  }
+
   @Test
   void errorFromAnAfterCommitHookFailsNeitherTheCommitNorLaterHooks() {
     List<Long> hookTids = new CopyOnWriteArrayList<>();
@@ -201,6 +253,27 @@ class CallbacksTest {
     ByteBuffer retained = client.read(tx -> tx.read(oid, (_, data) -> data));
 
     assertThatThrownBy(retained::get).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void cacheMemoryCannotBeReadByAnotherThread() {
+    ObjectReader<Throwable> reader =
+        (_, data) -> CompletableFuture.supplyAsync(() -> catchThrowable(data::get)).join();
+
+    Throwable failure = client.read(tx -> tx.read(oid, reader));
+
+    assertThat(failure).isInstanceOf(WrongThreadException.class);
+  }
+
+  @Test
+  void retainedBufferOfAMissKeepsItsBytes() {
+    try (TidemarkClient reader = server.createClientBuilder().connect()) {
+      ByteBuffer retained = reader.read(tx -> tx.read(oid, (_, data) -> data));
+      storeText(reader, oid, "changed");
+      assertThat(readLatestText(reader, createText(client, "another"))).isEqualTo("another");
+
+      assertThat(retained).isEqualTo(ByteBuffer.wrap(encode("initial")));
+    }
   }
 
   private Transaction runStore(String text) {
