@@ -46,12 +46,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 2 minutes behind the log."
       - alert: TidemarkBackupTooOld
-        expr: min by (job) (tidemark_backup_age_seconds) > 26 * 3600
+        expr: min by (job) (tidemark_backup_age_seconds) > 24 * 3600
         for: 15m
         labels:
           severity: critical
         annotations:
-          summary: "No backup has held every commit for 26 hours."
+          summary: "No backup has held every commit for 24 hours. After 25 hours, the default history.retention, it cannot be continued."
       - alert: TidemarkDiskSpaceLow
         expr: tidemark_disk_free_bytes < 0.15 * tidemark_disk_size_bytes
         for: 5m

@@ -138,3 +138,17 @@ tests:
           - {labels: '{alertname="TidemarkSlowCommits"}', value: 1}
           - {labels: '{alertname="TidemarkSlowLogSync"}', value: 1}
           - {labels: '{alertname="TidemarkClientLag"}', value: 1}
+
+  # A daily backup that has stopped raises its alert while the 25 hours of history still cover it.
+  - interval: 1m
+    input_series:
+      - series: 'tidemark_backup_age_seconds{job="tidemark",instance="a"}'
+        values: '84600+60x90'
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TidemarkBackupTooOld",alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="TidemarkBackupTooOld",alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{}', value: 1}
