@@ -5,6 +5,6 @@
 - **Cause:** The command waited for the survivor's own value, but must outlast the markers of the members that are down. [Bug 262](bug-262-marker-outlasts-recovery.md)
   had only capped the setting, and left the rest to a warning.
 - **Fix:** The command waits 60 s, the maximum of the setting, whatever the survivor has. No value of the setting is unsafe any more, so it stays, and existing
-  configurations load. The project's tests shorten the wait with the system property `tidemark.test.shortRecoveryWait`.
+  configurations load. The project's tests shorten the wait through a package-private constructor.
 - **Cost:** Scripts that lowered the setting for a faster recovery now wait a minute.
 - **Test:** `SupersededServersTest.recoveryOutlastsTheSurvivorsOwnMarkerExpiry`.

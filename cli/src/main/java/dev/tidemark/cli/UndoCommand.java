@@ -89,7 +89,8 @@ final class UndoCommand implements Callable<Integer> {
               .toArray();
       if (tids.length == 0) {
         throw new CommandException(
-            ExitCode.USAGE, "No retained commit matches; 'tidemark changes' lists them");
+            ExitCode.USAGE,
+            "No retained commit matches, apart from those of gc, access, blob uploads and subscriptions, which undo skips. 'tidemark changes' lists all commits");
       }
       Result result =
           ObjectDatabase.open(client).run(transaction -> undoCommits(client, transaction, tids));

@@ -48,12 +48,29 @@ record MemberChange(@Nullable Member added, List<Member> removed) {
           "A standalone server has no other members. To make a replicated cluster of its data,"
               + " stop it and run 'tidemark member convert'");
     }
+    if (added != null) {
+      checkAddressesAreUnused(added, applyTo(members));
+    }
     if (!ClusterKind.REPLICATED.allowsMembers(applyTo(members))) {
       throw new CommandException(
           ExitCode.USAGE,
           ("A replicated cluster needs at least %s voters. Use 'tidemark member add' and then"
                   + " 'tidemark member replace'")
               .formatted(ClusterKind.MIN_VOTER_COUNT));
+    }
+  }
+
+  private static void checkAddressesAreUnused(Member added, List<Member> members) {
+    for (Member other : members) {
+      for (String address : List.of(added.clientAddress(), added.peerAddress())) {
+        if (other.id() != added.id()
+            && List.of(other.clientAddress(), other.peerAddress()).contains(address)) {
+          throw new CommandException(
+              ExitCode.USAGE,
+              "Server %s already has the address %s. Choose another address, or remove that server first"
+                  .formatted(other.id(), address));
+        }
+      }
     }
   }
 

@@ -44,9 +44,7 @@ final class RecoverCommand extends OfflineCommand {
   private static final String SURVIVORS_RISK =
       " Saved commits that no survivor had received are lost." + SECOND_CLUSTER_RISK;
 
-  /** Lets tests shorten the wait to the survivor's {@link Settings#MARKER_EXPIRY}. */
-  static final String SHORT_WAIT_PROPERTY = "tidemark.test.shortRecoveryWait";
-
+  /** Shortens the wait to the survivor's {@link Settings#MARKER_EXPIRY}. Only tests can set it. */
   private final boolean usesShortWait;
 
   @Mixin private DataLossOption dataLoss;
@@ -61,7 +59,7 @@ final class RecoverCommand extends OfflineCommand {
   private @Nullable Path targetDirectory;
 
   RecoverCommand() {
-    this(Boolean.getBoolean(SHORT_WAIT_PROPERTY));
+    this(/* usesShortWait= */ false);
   }
 
   RecoverCommand(boolean usesShortWait) {

@@ -104,7 +104,7 @@ public final class RepositoryOptions {
   private static CommandException createLocationError(String location) {
     return new CommandException(
         ExitCode.USAGE,
-        "Expected a local path or s3://BUCKET/PREFIX, not the URL '%s'. A host belongs in --s3-endpoint; prefix a local name with './'"
+        "Expected a local path or s3://BUCKET/PREFIX, not the URL '%s'. A bucket's name has at least 3 letters, digits, dots or hyphens, and a host belongs in --s3-endpoint; prefix a local name with './'"
             .formatted(location));
   }
 

@@ -74,7 +74,8 @@ class InterruptedRecoveryTest {
     }
 
     recoverIntoTarget().assertFailure(ExitCode.USAGE, "Complete it first");
-    runCommand(new MemberCommand(), "recover", "--config=" + source.resolve("server-0"))
+    runCommand(
+            TestCluster.createMemberCommand(), "recover", "--config=" + source.resolve("server-0"))
         .assertFailure(ExitCode.USAGE, "Complete it first");
 
     runRecover().assertSuccess();
@@ -303,7 +304,7 @@ class InterruptedRecoveryTest {
 
   private CommandOutcome runConvert(Path targetDirectory) {
     return runCommand(
-        new MemberCommand(),
+        TestCluster.createMemberCommand(),
         "convert",
         "--config=" + source.resolve("server-0"),
         "--directory=" + targetDirectory,
@@ -312,7 +313,7 @@ class InterruptedRecoveryTest {
 
   private CommandOutcome runRecover(Object... options) {
     return runCommand(
-        new MemberCommand(),
+        TestCluster.createMemberCommand(),
         Stream.concat(
                 Stream.of(
                     "recover", "--accept-data-loss", "--config=" + source.resolve("server-0")),

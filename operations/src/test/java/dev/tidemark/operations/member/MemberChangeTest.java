@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine.Command;
@@ -69,6 +70,23 @@ class MemberChangeTest {
     assertThatThrownBy(
             () -> promotion.applyTo(List.of(new Member(0, "127.0.0.1:1", "127.0.0.1:2", true))))
         .hasMessageContaining("was removed");
+  }
+
+  @Test
+  void additionAtTheAddressOfAMemberNamesThatMember() {
+    List<Member> members =
+        IntStream.range(0, 3)
+            .mapToObj(id -> new Member(id, "127.0.0.1:1" + id, "127.0.0.1:2" + id, true))
+            .toList();
+    for (Member added :
+        List.of(
+            new Member(3, "127.0.0.1:11", "127.0.0.1:23", false),
+            new Member(3, "127.0.0.1:13", "127.0.0.1:11", false),
+            new Member(3, "127.0.0.1:13", "127.0.0.1:21", false))) {
+      assertThatThrownBy(() -> new MemberChange(added, List.of()).checkAllowed(members))
+          .hasMessageStartingWith("Server 1 already has the address 127.0.0.1:");
+    }
+    new MemberChange(members.getLast(), List.of()).checkAllowed(members);
   }
 
   @Test

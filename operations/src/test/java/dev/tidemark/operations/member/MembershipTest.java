@@ -55,7 +55,7 @@ class MembershipTest {
       assertThat(
               runMember(
                   USAGE, "add", cluster.getClientAddress(1), "--directory", directory, servers))
-          .contains("appears twice");
+          .contains("Server 1 already has the address");
 
       addServer(cluster, 3);
       assertThat(runMember(USAGE, "transfer-primary", 3, servers)).contains("read replica");

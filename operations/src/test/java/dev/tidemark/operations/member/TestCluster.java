@@ -22,13 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** Steps that the tests take on a cluster of real processes. */
 final class TestCluster {
-  static {
-    System.setProperty(RecoverCommand.SHORT_WAIT_PROPERTY, "true");
-  }
-
   private TestCluster() {}
 
   /** Returns a builder for small servers that purge their logs early. */
@@ -43,7 +41,15 @@ final class TestCluster {
 
   /** Runs {@code tidemark member}, checks its exit code and returns its output. */
   static String runMember(ExitCode expected, Object... arguments) {
-    return runCommand(new MemberCommand(), expected, arguments);
+    return runCommand(createMemberCommand(), expected, arguments);
+  }
+
+  /** Returns {@code member}, whose {@code recover} waits only for the survivor's marker expiry. */
+  static CommandSpec createMemberCommand() {
+    CommandSpec member = CommandSpec.forAnnotatedObject(new MemberCommand());
+    member.removeSubcommand("recover");
+    return member.addSubcommand(
+        "recover", new CommandLine(new RecoverCommand(/* usesShortWait= */ true)));
   }
 
   static String runCommand(Object command, ExitCode expected, Object... arguments) {
