@@ -93,6 +93,17 @@ class CommitQueueTest {
   }
 
   @Test
+  void commitThatExceedsTheHeapIsRefusedWithoutWaitingForTheBacklog() {
+    List<Request> backlog = submitJob();
+
+    Request oversized = new Request(job, job.createCommit(createObject(EDITED_OID, 50 * MIB)));
+
+    assertThat(oversized.getReply()).isInstanceOf(Refused.class).asString().contains("-Xmx");
+    assertThat(countSaved(backlog)).isZero();
+    resumeCommits();
+  }
+
+  @Test
   void backlogOfAJobHoldsNoLocks() {
     Request last = submitJob().getLast();
     Write write = createObject(last.vote().writes().getFirst().oid(), 1);
@@ -267,6 +278,23 @@ class CommitQueueTest {
 
     assertThat(waiters.stream().anyMatch(waiter -> waiter.hasRefusal(ErrorCode.QUEUE_TIMEOUT)))
         .isEqualTo(expectsShedding);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1000", "50, 40"})
+  void smallVotesBehindAReservationAreAnsweredAndNeverShed(int clientCount, int voteCount) {
+    editor.call(new Message.Reserve(7, new long[] {1}));
+    List<Request> waiters = new ArrayList<>();
+    for (ScriptedServer.Client client :
+        Stream.generate(server::connect).limit(clientCount).toList()) {
+      for (int count = 0; count < voteCount; count++) {
+        waiters.add(new Request(client, client.createCommit(createObject(1, 1))));
+      }
+    }
+
+    assertThat(waiters).noneMatch(waiter -> waiter.hasRefusal(ErrorCode.QUEUE_TIMEOUT));
+    editor.call(Message.Reserve.createRelease(7));
+    assertThat(waiters).allMatch(waiter -> waiter.getReply() != null);
   }
 
   @ParameterizedTest

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +32,15 @@ final class GraphWorkload extends Workload {
   private static final int MAX_CREATED_OIDS = 3;
 
   /** A larger load exceeds the memory of the smallest simulated servers. */
+  private static final Pattern HISTORY_START =
+      Pattern.compile("The retained history starts at TID (\\d+)");
+
   private static final int MAX_READ_OIDS = 40;
 
   private final TrueHistory history;
+
+  /** The {@link GarbageOptions#snapshotTid} of the last collection. */
+  private long collectedSnapshotTid;
 
   GraphWorkload(
       Simulator simulator, SimulatedCluster cluster, SimulatedClient.Incarnation incarnation) {
@@ -204,6 +212,7 @@ final class GraphWorkload extends Workload {
   }
 
   private CompletableFuture<?> collectGarbage(GarbageOptions options) {
+    collectedSnapshotTid = options.snapshotTid();
     long runId = random.nextLong(1, Long.MAX_VALUE);
     return client
         .chooseSnapshot(false)
@@ -250,9 +259,7 @@ final class GraphWorkload extends Workload {
                   // A copy omits the history, so its server cannot collect at an earlier snapshot.
                   || String.valueOf(refused.getMessage())
                       .contains("A store copy has left the primary")
-                  || (simulator.scenario.retentionShort()
-                      && String.valueOf(refused.getMessage())
-                          .contains("The retained history starts"))
+                  || (simulator.scenario.retentionShort() && namesExpiredSnapshot(refused))
                   || (refused.getCode() == ErrorCode.DISK_FULL
                       && simulator.scenario.mayFillMajority());
           default -> false;
@@ -260,6 +267,14 @@ final class GraphWorkload extends Workload {
     if (!explained) {
       simulator.reportViolation("A graph workload failed with " + failure, failure);
     }
+  }
+
+  /** Returns whether the last collection asked for a snapshot before the reported history. */
+  private boolean namesExpiredSnapshot(RefusedException refused) {
+    Matcher historyStart = HISTORY_START.matcher(String.valueOf(refused.getMessage()));
+    return historyStart.find()
+        && collectedSnapshotTid != 0
+        && collectedSnapshotTid < Long.parseLong(historyStart.group(1));
   }
 
   private CompletableFuture<?> sleepRandomly() {

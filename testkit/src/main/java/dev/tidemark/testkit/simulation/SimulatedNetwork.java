@@ -118,7 +118,7 @@ final class SimulatedNetwork {
         && simulator.random.isHit(0.15);
   }
 
-  /** Bytes that are still queued when a slow link recovers arrive at once. */
+  /** Bytes that were queued on a slow link keep its rate, until it and all faults have ended. */
   long computeTransferEnd(String from, String to, long startNanos, int byteCount) {
     return Math.max(
         computeTransferEnd(from, startNanos, byteCount),
@@ -127,9 +127,12 @@ final class SimulatedNetwork {
 
   private long computeTransferEnd(String host, long startNanos, int byteCount) {
     SlowLink link = slowLinks.get(host);
-    return link == null || link.endNanos() <= startNanos
-        ? startNanos
-        : Math.min(startNanos + byteCount * link.nanosPerByte(), link.endNanos());
+    if (link == null || link.endNanos() <= simulator.getNanos()) {
+      return startNanos;
+    }
+    long recoveryNanos = Math.max(link.endNanos(), simulator.scenario.faultPhaseNanos());
+    return Math.min(
+        startNanos + byteCount * link.nanosPerByte(), Math.max(startNanos, recoveryNanos));
   }
 
   /**
