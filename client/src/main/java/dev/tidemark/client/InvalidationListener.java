@@ -16,6 +16,9 @@ public interface InvalidationListener {
    */
   void onGap(long previousTid, long lastTid);
 
-  /** Reports that the cache was discarded, and that commits now follow {@code lastTid}. */
+  /**
+   * Reports that the cache was discarded or the client has followed another cluster, and that
+   * commits now follow {@code lastTid}.
+   */
   void onReset(long cacheGeneration, long lastTid);
 }

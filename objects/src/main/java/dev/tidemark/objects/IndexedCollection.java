@@ -328,8 +328,8 @@ public final class IndexedCollection<T> {
   }
 
   /**
-   * Reads all members and all complete indexes past the disk cache, and reports each absent, wrong
-   * or surplus entry.
+   * Reads all members and all complete indexes past the disk cache, and reports the first 100
+   * absent, wrong or surplus entries.
    */
   public IndexReport checkIndexes(ObjectSnapshot snapshot) {
     return new IndexChecker(snapshot, readCollection(snapshot).oid).checkAll();
