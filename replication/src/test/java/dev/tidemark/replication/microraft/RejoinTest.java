@@ -9,6 +9,7 @@ import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import dev.tidemark.replication.simulation.SimulatedRuntime;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,26 @@ class RejoinTest {
     faulty.start(false);
     cluster.waitUntilCaughtUp();
     assertThat(faulty.getInstallCount()).isPositive();
+  }
+
+  @Test
+  void neededFollowerCopiesTheStoreWhenTheLastCommittedEntryIsNoCommand() throws IOException {
+    List<Node> nodes = startCluster(3);
+    cluster.stop(nodes.get(2));
+    long value = cluster.commit();
+    cluster.commit(4, 1 << 20);
+    cluster.waitUntilCaughtUp();
+    // The new term's first entry is the log's own, so no state has its index.
+    runtime
+        .waitForCompletion(nodes.get(0).getLog().transferLeadership(nodes.get(1).getMember().id()))
+        .join();
+    runtime.runFor(Duration.ofSeconds(1));
+    cluster.stop(nodes.get(0));
+    cluster.damageEntry(nodes.get(1), value);
+
+    nodes.get(2).start(false);
+
+    cluster.commit();
   }
 
   @Test

@@ -468,7 +468,7 @@ public final class DurableLog implements AutoCloseable {
   /** Returns the commit point from which a member with state through {@code stateIndex} resumes. */
   public CommitPoint findCommitPoint(long stateIndex) {
     return Objects.requireNonNullElse(
-        files.getList().findCommitPoint(stateIndex), tail.getCommitPoint());
+        files.getList().findCommitPoint(stateIndex), tail.selectCopyPoint(getBaseIndex()));
   }
 
   public LatencyRecorder getWriteLatency() {

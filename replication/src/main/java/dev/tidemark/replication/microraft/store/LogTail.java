@@ -33,6 +33,9 @@ public final class LogTail {
   private long paddingBytes;
   private CommitPoint commitPoint = CommitPoint.EMPTY;
 
+  /** That of the last committed command, or the point of the last reset. */
+  private CommitPoint commandPoint = CommitPoint.EMPTY;
+
   /** Caches up to the {@link HeapShare#LOG_TAIL} of {@code heapBytes}. */
   LogTail(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -49,6 +52,15 @@ public final class LogTail {
 
   public synchronized CommitPoint getCommitPoint() {
     return commitPoint;
+  }
+
+  /**
+   * Returns a recent commit point, from {@code minIndex} on, for a member that copies the state. A
+   * state has the index of its last command, so it reaches a later point only with the next commit,
+   * which may need that member.
+   */
+  public synchronized CommitPoint selectCopyPoint(long minIndex) {
+    return commandPoint.index() >= minIndex ? commandPoint : commitPoint;
   }
 
   /**
@@ -117,7 +129,11 @@ public final class LogTail {
 
   synchronized void commitThrough(long index) {
     while (commitPoint.index() < index) {
-      commitPoint = commitPoint.advanceTo(getEntry(commitPoint.index() + 1));
+      Entry entry = getEntry(commitPoint.index() + 1);
+      commitPoint = commitPoint.advanceTo(entry);
+      if (entry.kind() == Entry.Kind.COMMAND) {
+        commandPoint = commitPoint;
+      }
     }
   }
 
@@ -139,6 +155,7 @@ public final class LogTail {
     baseTerm = point.term();
     lastIndex = point.index();
     commitPoint = point;
+    commandPoint = point;
   }
 
   /** Evicts entries through {@code consumedIndex}, and others only if the cache is full. */
