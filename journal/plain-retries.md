@@ -29,15 +29,14 @@ The second conflict is the evidence that the application retries. The trigger de
 - **Different threads, or the agent,** whose transaction begins only at the worker's vote. No `begin` can be identified, so
   the failing vote reserves, and the client gives the reservation to the next vote with the same writes. No transaction
   holds it meanwhile. This needs 8 written objects, since unrelated small transactions often write the same hot object.
-  It also needs a backoff below 100 ms. A Java client measures it on its clock. The agent cannot see a worker's backoff, so the client
-  compares the retry's snapshot with the watermark 100 ms after the conflict. That misses a backoff during which nothing
-  was committed ([bug 1192](bugs/bug-1192-idle-period-counts-as-attempt.md)).
+  It also needs a backoff below 100 ms. A Java client measures it on its clock. A worker tells the agent the age of its transaction, since TIDs do not
+  show a backoff during which nothing was committed ([bug 1192](bugs/bug-1192-idle-period-counts-as-attempt.md)).
 
 One wrong guess remains: a loop that gives up after exactly two conflicts, and then begins another transaction from the same
 call stack. So do two successive requests behind a servlet filter that conflict on the same objects. That `begin` waits for the grant. The
 transaction releases the locks once it has made more accesses to other objects than to those of the last attempt, or after 100 ms
 without any access. In both triggers the wait for the grant ([bug 1193](bugs/bug-1193-unbounded-wait-in-begin.md)) and the locks each
-last at most twice the last attempt plus 100 ms. An attempt that outlasts its locks ends
+last at most twice the last attempt plus 100 ms. The wait [grows after each timeout](bugs/bug-1262-retry-never-passes-a-long-queue.md). An attempt that outlasts its locks ends
 the sequence; otherwise a test that forces a conflict in each iteration would double its wait each time.
 
 ## Results
@@ -61,18 +60,31 @@ On 32 quiet cores, with three servers, 334,000 objects and 4x, one run each, all
 | After, with them (bd9f2bba) | 9.0 / 35 / 2,339 | 3.1 | 0 |
 | The same with `run` instead of plain retries | 9.4 / 46 / 2,716 | 2.1 | 48 |
 
-**Retries no longer take other transactions down, but the re-index p99 misses the aim of 250 ms.** `run` misses it too, and the prototype's 168 ms was not reproduced.
+Retries no longer took other transactions down, but the re-index p99 missed the aim of 250 ms, also with `run`.
+
+## Shortening the hold
+
+By calculation, two re-indexes of 256 nodes among these objects share 2.8 on average, so about nine pairs in ten are serial. At 48 a second the queue saturates with a hold of 21 ms.
+Temporary code on the primary timed each reservation of 64 or more locks: from the grant until its vote arrives, which includes the previous commit's replication, and from then until the vote is decoded.
+
+32 cores, `--objects 334000 --scale 4 --warm-up 25 --duration 20`, one run each, all checked. The last two rows ran on another host than the others.
+
+| Code | Grant to vote; decoding, mean ms | Re-index p50 / p99 | Attempts | Render; edit p99 | Failed | KB | Steal time |
+|---|---|---|---|---|---|---|---|
+| bc565ad8's rules | 23.6; 5.4 | 649 / 9,716 | 12.3 | 61; 107 | 122 | 9.2 | 0.6 |
+| A wait that grows (bug 1262) | 16.3; 5.3 | 166 / 2,024 | 3.5 | 17; 41 | 0 | 8.9 | 0.9 |
+| Also no deltas for a reserved vote of over four writes | 16.4; 0.9 | 104 / 734 | 3.2 | 19; 42 | 0 | 12.7 | 0.3 |
+| The same with the [larger overtake limit](reservations.md#re-indexes-that-overlap); does not count | 20.5; 1.0 | 232 / 2,583 | 3.6 | 25; 49 | 0 | 13.0 | 1.6 |
+| **Also six event loops for each server instead of three** | 10.6; 0.7 | 47 / **162** | 2.9 | 5.9; 17 | 0 | 12.3 | 0.05 |
+| The same with the larger overtake limit | 10.7; 0.7 | 45 / 187 | 2.9 | 6.6; 17 | 0 | 12.3 | 0.05 |
+
+The primary had encoded a reserved vote's deltas while all its waiters waited. And the servers' loops were up to 76% busy, so each round trip of a holder queued there.
+The quieter host may account for a part of the second gain. The overtake limit gains nothing, and is still not in the product.
 
 ## What remains
 
-- **The queue of reservations saturates.** By calculation, two re-indexes of 256 nodes among these objects share 2.8 on average, so about nine pairs in ten are serial. At 48 a
-  second, each may hold its locks for 21 ms at most, and for much less if the queue is to stay short. With 2 million objects a whole re-index takes 20 ms at the median, and 31 ms with deltas in
-  the log, which the primary encodes while the reservation is held. The hold itself was not measured.
-- Two candidates were tried in one run, which had 5.5 cores of steal time and so showed nothing: at most 64 KiB of deltas for a vote with a reservation, and the
-  [larger overtake limit](reservations.md#re-indexes-that-overlap). Neither is in the product.
-- The results above precede the timeout of the wait for a grant. Where the queue is longer than that timeout, a retry now runs without a
-  reservation and requests another after its conflict. The runs on 32 cores were not repeated. With the timeout, on five cores and otherwise
-  as in the first table, a re-index needed 2.1 attempts at 0.4x and 2.8 at 1.2x, at most 3, and no transaction failed (one run).
+- **The queue is still about half utilized,** so it drains slowly. In every run the re-index p99 was near 10 s during the JVMs' warm-up.
+- Logging those votes whole costs 2 to 4 KB a transaction in these runs. Encoding them only while nobody waits was not tried.
 - A retry on another thread after a backoff above 100 ms gets no reservation, and neither does a ZODB attempt above 2 s. Zope's
   publisher can sleep for seconds between attempts. The storage would have to tell the agent when a retry begins.
 - `PlainRetryTest` and `test_retries.py` cover the rules.

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.Message.AllocateOids;
 import dev.tidemark.protocol.Message.Barrier;
 import dev.tidemark.protocol.Message.Finish;
 import dev.tidemark.protocol.Message.Refused;
+import dev.tidemark.protocol.Message.Reserve;
 import dev.tidemark.protocol.Message.Saved;
 import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
@@ -170,6 +171,21 @@ class LoggedDeltaTest {
     client.commit(createWrites(oids, createTid, 2));
     assertThat(appliedDeltas).hasSize(oids.length);
     LongStream.of(oids).forEach(oid -> assertStoredRevision(oid, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aVoteWithAReservationEncodesOnlyAFewWrites(int writeCount) {
+    long[] oids = LongStream.range(2, 2 + writeCount).toArray();
+    long createTid = client.commit(createWrites(oids, Write.CREATE, 0));
+    addMembers(FormatLevels.RELEASE_0_5);
+    client.call(new Reserve(7, oids));
+
+    Vote vote = client.createVote(true, 7, new long[0], createWrites(oids, createTid, 1));
+
+    assertThat(client.call(vote)).isInstanceOf(Saved.class);
+    assertThat(appliedDeltas).hasSize(writeCount == 4 ? 4 : 0);
+    LongStream.of(oids).forEach(oid -> assertStoredRevision(oid, 1));
   }
 
   @Test

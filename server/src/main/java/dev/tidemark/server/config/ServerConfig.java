@@ -95,13 +95,18 @@ public final class ServerConfig {
 
   /** Returns the configured number of event loops, or this server's share of its host's. */
   public int getEventLoopCount() {
-    int loopCount = get(Settings.EVENT_LOOPS);
     if (values.isSet(Settings.EVENT_LOOPS)) {
-      return loopCount;
+      return get(Settings.EVENT_LOOPS);
     }
     long serverCount =
         members.stream().filter(member -> getHost(member).equals(getHost(self))).count();
-    return Math.clamp(Math.ceilDiv(loopCount, serverCount), Math.min(2, loopCount), loopCount);
+    return shareEventLoops(Runtime.getRuntime().availableProcessors(), serverCount);
+  }
+
+  /** The servers of one host together get a loop for every two cores (journal/speed-0.5.md). */
+  static int shareEventLoops(int coreCount, long serverCount) {
+    int maxCount = Settings.computeEventLoopCount(coreCount);
+    return Math.clamp(Math.ceilDiv(coreCount / 2, serverCount), Math.min(2, maxCount), maxCount);
   }
 
   private static String getHost(Member member) {

@@ -152,7 +152,7 @@ class ServerConfigTest {
 
     assertThat(alone.getEventLoopCount()).isEqualTo(defaultCount);
     assertThat(readConfig(shared, Map.of()).getEventLoopCount())
-        .isEqualTo(defaultCount <= 2 ? defaultCount : (defaultCount + 1) / 2);
+        .isEqualTo(ServerConfig.shareEventLoops(Runtime.getRuntime().availableProcessors(), 2));
     assertThat(readConfig(shared, Map.of("network.event_loops", "9")).getEventLoopCount())
         .isEqualTo(9);
   }
@@ -173,5 +173,12 @@ class ServerConfigTest {
   @CsvSource({"1, 1", "2, 1", "4, 2", "8, 4", "16, 4", "32, 8", "128, 16"})
   void defaultEventLoopCountFollowsTheCores(int coreCount, int expectedCount) {
     assertThat(Settings.computeEventLoopCount(coreCount)).isEqualTo(expectedCount);
+    assertThat(ServerConfig.shareEventLoops(coreCount, 1)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1", "4, 3, 2", "8, 3, 2", "16, 3, 3", "32, 3, 6", "32, 5, 4", "128, 3, 16"})
+  void serversOfOneHostGetALoopForEveryTwoCores(int coreCount, int serverCount, int expectedCount) {
+    assertThat(ServerConfig.shareEventLoops(coreCount, serverCount)).isEqualTo(expectedCount);
   }
 }

@@ -46,7 +46,9 @@ public record DecodedRequest(
     if (message instanceof Vote vote) {
       Footprint footprint =
           Footprint.createFromVote(vote, maps, ResidentReads.areVerified(vote, maps, context));
-      WriteDeltas deltas = WriteDeltas.selectWrites(footprint.loggedWrites(), clusterKind, context);
+      WriteDeltas deltas =
+          WriteDeltas.selectWrites(
+              footprint.loggedWrites(), vote.reservationId() != 0, clusterKind, context);
       return new DecodedRequest(null, footprint, footprint.createLocks(context), deltas, heapBytes);
     }
     return new DecodedRequest(

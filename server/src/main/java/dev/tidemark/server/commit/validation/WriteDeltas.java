@@ -63,12 +63,16 @@ public final class WriteDeltas {
   /**
    * Selects among the checked {@code writes}, and encodes them if they are few. A standalone server
    * selects none, since it has no peer that repairs a version whose base is damaged.
+   *
+   * @param isReserved whether the vote holds its locks already, so that the encoding of more than a
+   *     few writes would delay all their waiters
    */
   static WriteDeltas selectWrites(
-      List<Write> writes, ClusterKind clusterKind, ValidationContext context) {
+      List<Write> writes, boolean isReserved, ClusterKind clusterKind, ValidationContext context) {
     ReplicatedState state = context.state().get();
     StoreReader store = context.store();
     if (clusterKind == ClusterKind.STANDALONE
+        || (isReserved && writes.size() > MAX_INLINE_WRITE_COUNT)
         || state.getFormatLevel() < FormatLevels.RELEASE_0_5) {
       return NONE;
     }
