@@ -6,5 +6,5 @@
   first conflict, which included that period.
 - **Fix.** For a local attempt, the backoff is the time from the conflict to its start, and the hold comes from its own duration. The write takes 0.01 s.
 - **Tests.** `PlainRetryTest.longBackoffWithoutCommitsBetweenThreadsReservesNothing` and `holdOfAnUnownedReservationExcludesTheBackoff`.
-- **Still open through the agent,** which does not see when a worker's transaction begins. The hold is 4 s at most, and the
-  write of `known-bugs/cases/unrelated_conflicts_leave_agent_reservation.py` waits 3.1 s. A fix needs the attempt's duration in the worker's vote.
+- **Through the agent,** which did not see when a worker's transaction begins, the write still waited 3.1 s. A worker now sends the age of a transaction of 8 or more objects
+  before its vote, and the same rule applies. `PlainRetryTest.remoteAttemptReservesOnlyIfItBeganSoonAfterTheConflict` covers the rule, and `test_retries.py` the message.

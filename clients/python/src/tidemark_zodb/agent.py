@@ -3,6 +3,7 @@
 import io
 import os
 import struct
+import time
 import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import BinaryIO, Final, NamedTuple
@@ -26,6 +27,8 @@ MAX_CONFLICT_OIDS: Final = 4096
 
 _GREETING = b"TMAG\0\0\0\4"
 _MIN_REVISION = 1
+# The retry of a smaller transaction gets no reservation.
+_MIN_RETRY_OBJECTS = 8
 (
     _BEGIN,
     _RELEASE,
@@ -55,7 +58,8 @@ _MIN_REVISION = 1
     _LOAD_DETAILS,
     _TID_BEFORE,
     _LOGGED_VOTE,
-) = (bytes([code]) for code in range(28))
+    _ATTEMPT_AGE,
+) = (bytes([code]) for code in range(29))
 _OK, _CONFLICT, _UNAVAILABLE, _SNAPSHOT_TOO_OLD, _OUTCOME_UNKNOWN, _ERROR, _DANGLING = range(7)
 _OBJECT_DELETED = 7
 
@@ -92,6 +96,8 @@ class VoteOptions(NamedTuple):
     undone_tids: Collection[int] = ()
     # Unless 0, the locks outlast a lost vote for 15 s, and a vote with the same ID takes them over.
     logged_locks_id: int = 0
+    # When the transaction began, by ``time.monotonic``. The agent recognizes a prompt retry by it.
+    start_time: float | None = None
 
 
 class Commit(NamedTuple):
@@ -275,6 +281,9 @@ class AgentConnection(Transport):
         parts += (_OID_AND_TID.pack(oid, read_tid) for oid, read_tid in checks.items())
         parts += snapshot, bytes(options[:2])
         parts += _COUNT.pack(len(options.undone_tids)), *map(_TID.pack, options.undone_tids)
+        if options.start_time is not None and len(writes) + len(checks) >= _MIN_RETRY_OBJECTS:
+            age_millis = min(int(1000 * (time.monotonic() - options.start_time)), 2**31 - 1)
+            self.send_notification(_ATTEMPT_AGE + _COUNT.pack(age_millis))
         return self._call(b"".join(parts), on_slow_reply)
 
     def _upload_blob(self, path: str) -> int:

@@ -347,7 +347,7 @@ class PendingCommit:
             may_reserve = may_merge and (vote_index > 0 or len(self.writes) >= _LARGE_COMMIT_WRITES)
             try:
                 commit_id = self._pool.retry_while_disconnected(
-                    functools.partial(self._send_vote, builder.snapshot, may_reserve)
+                    functools.partial(self._send_vote, builder, may_reserve)
                 )
                 for check_grant in self.grant_checks:
                     check_grant()
@@ -372,7 +372,7 @@ class PendingCommit:
         PinnedSnapshot(self._pool.endpoint).close()  # Later loads include every saved commit.
         self._builder.check_new_references(self.writes)
 
-    def _send_vote(self, snapshot: bytes, may_reserve: bool) -> bytes:
+    def _send_vote(self, builder: WriteBuilder, may_reserve: bool) -> bytes:
         if self._connection is None or self._connection.is_broken:
             self._release_connection()
             self._connection = self._pool.take_connection()
@@ -382,12 +382,13 @@ class PendingCommit:
             may_reserve,
             self.undone_tids,
             self._resources.logged_locks_id,
+            builder.start_time,
         )
         return self._connection.vote(
             self._details,
             self._link_details(),
             self._checked_tids,
-            snapshot,
+            builder.snapshot,
             options,
             self._release_later_votes if self._list_later_commits() else None,
         )

@@ -52,17 +52,19 @@ class _MergeInput:
 
 
 class WriteBuilder:
-    """Builds the writes of a transaction that read at ``snapshot``."""
+    """Builds the writes of a transaction that began at ``start_time`` and read ``snapshot``."""
 
     def __init__(
         self,
         pool: ConnectionPool,
         snapshot: bytes = NO_SNAPSHOT,
         transform: RecordTransform = IDENTITY,
+        start_time: float | None = None,
     ) -> None:
         self._pool = pool
         self._revisions = RevisionReader(pool)
         self.snapshot = snapshot
+        self.start_time = start_time
         self._transform = transform
 
     def create_write(self, oid: bytes, store: Store) -> Write:

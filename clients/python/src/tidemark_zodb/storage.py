@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import tempfile
+import time
 import weakref
 from collections.abc import Callable, Generator, Iterable
 from pathlib import Path
@@ -110,6 +111,7 @@ class TidemarkStorage:
         self._wrapping = Wrapping()
         self._reads_snapshots = False
         self._is_explicit_begin = True
+        self._start_time: float | None = None
         self._connection: Connection | None = None
         self._checks_pickles = False
         # The wrapper whose blob methods this instance's connection does not call.
@@ -170,6 +172,7 @@ class TidemarkStorage:
 
     def poll_invalidations(self) -> list[bytes] | None:
         """Start a transaction. Return the changed OIDs, or None to drop every object in memory."""
+        self._start_time = time.monotonic()
         connection = self._connection
         if (
             connection is not None
@@ -520,7 +523,9 @@ class TidemarkStorage:
         return list(commit.merged_oids)
 
     def _create_builder(self) -> WriteBuilder:
-        return WriteBuilder(self._pool, self._require_snapshot(), self._wrapping.stored)
+        return WriteBuilder(
+            self._pool, self._require_snapshot(), self._wrapping.stored, self._start_time
+        )
 
     def tpc_finish(
         self, transaction: TransactionMetaData, func: Callable[[bytes], object] = lambda _: None

@@ -74,7 +74,8 @@ final class WorkerSession implements AutoCloseable {
     PACK_BLOBS,
     LOAD_DETAILS,
     TID_BEFORE,
-    LOGGED_VOTE
+    LOGGED_VOTE,
+    ATTEMPT_AGE
   }
 
   /** The requests that a restore makes repeatable, with a new snapshot. */
@@ -233,6 +234,10 @@ final class WorkerSession implements AutoCloseable {
       case ALLOCATE -> createReply(issuedOids.allocateOids(channel.in.readInt()));
       case OID_LIMIT -> createReply(client.claimOids(0));
       case LIST_OIDS -> listOids(channel.in.readLong(), SnapshotToken.read(channel.in));
+      case ATTEMPT_AGE -> {
+        vote.setAttemptAge(channel.readCount(Integer.MAX_VALUE));
+        yield null;
+      }
       case VOTE -> createReply(Status.OK, vote.receiveVote(0, channel));
       case LOGGED_VOTE -> createReply(Status.OK, vote.receiveVote(channel.in.readLong(), channel));
       case FINISH -> createReply(vote.finish(Transaction::finish));

@@ -9,6 +9,7 @@ import dev.tidemark.client.blocking.LoggedTransactions;
 import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.protocol.CommitId;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * owns it.
  */
 final class WorkerVote implements AutoCloseable {
+  /** A transaction of unknown age counts as too long for the reservation of a retry. */
+  private static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+
   private final TidemarkClient client;
   private final WorkerSnapshot snapshot;
   private final IssuedOids issuedOids;
@@ -25,6 +29,7 @@ final class WorkerVote implements AutoCloseable {
   private final VoteMemory.Charge charge;
   private @Nullable Transaction voted;
   private @Nullable Reservation reservation;
+  private long attemptAgeNanos = UNKNOWN_AGE_NANOS;
   private long loggedLocksId;
   private volatile CommitId commitId = new CommitId(0, 0, 0);
 
@@ -41,6 +46,11 @@ final class WorkerVote implements AutoCloseable {
     this.issuedOids = issuedOids;
   }
 
+  /** Notes how long ago the worker began the transaction of its next vote. */
+  void setAttemptAge(int ageMillis) {
+    attemptAgeNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
+  }
+
   /** Votes on the request in {@code channel}, and returns the ID that {@link #finish} commits. */
   CommitId receiveVote(long newLoggedLocksId, WorkerChannel channel)
       throws IOException, InterruptedException {
@@ -49,6 +59,7 @@ final class WorkerVote implements AutoCloseable {
     try {
       return vote(VoteRequest.read(channel, charge));
     } finally {
+      attemptAgeNanos = UNKNOWN_AGE_NANOS;
       if (voted == null) {
         charge.releaseAbove(blobs.getHeapBytes());
       }
@@ -62,7 +73,7 @@ final class WorkerVote implements AutoCloseable {
       reservation = null;
       transaction = consumed == null ? snapshot.beginAfter(token) : consumed.begin();
       InternalTransaction.fromTransaction(transaction)
-          .markAsRemoteAttempt(token == null ? 0 : token.tid());
+          .markAsRemoteAttempt(token == null ? 0 : token.tid(), attemptAgeNanos);
       if (token != null) {
         snapshot.checkContinuation(token, transaction);
       }

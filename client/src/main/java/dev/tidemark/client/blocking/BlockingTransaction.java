@@ -295,10 +295,10 @@ public final class BlockingTransaction extends BlockingReadTransaction
   }
 
   @Override
-  public void markAsRemoteAttempt(long snapshotTid) {
+  public void markAsRemoteAttempt(long snapshotTid, long ageNanos) {
     try (var _ = enterCall()) {
       if (plainAttempt != null) {
-        plainAttempt.markAsRemote(snapshotTid);
+        plainAttempt.markAsRemote(snapshotTid, ageNanos);
       }
     }
   }

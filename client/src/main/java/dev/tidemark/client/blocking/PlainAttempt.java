@@ -57,6 +57,7 @@ final class PlainAttempt {
   private long callSiteHash = NO_CALL_SITE;
   private long snapshotTid;
   private boolean isRemote;
+  private long remoteAgeNanos;
 
   /** The sequence of its thread, which it may continue. */
   private @Nullable RetrySequence candidate;
@@ -116,7 +117,8 @@ final class PlainAttempt {
   }
 
   /** See {@code InternalTransaction.markAsRemoteAttempt}. */
-  void markAsRemote(long remoteSnapshotTid) {
+  void markAsRemote(long remoteSnapshotTid, long ageNanos) {
+    remoteAgeNanos = ageNanos;
     isRemote = true;
     threadId = NO_THREAD;
     candidate = null;
@@ -207,8 +209,7 @@ final class PlainAttempt {
       RetrySequence previous, RetrySequence next, WritableSnapshot snapshot) {
     next.expiredWaitNanos = previous.expiredWaitNanos;
     long nowNanos = snapshot.getNanos();
-    // The start of a remote attempt is unknown, so its backoff counts as a part of it.
-    long startNanos = isRemote ? previous.conflictNanos : snapshot.counters.getStartNanos();
+    long startNanos = snapshot.counters.getStartNanos() - remoteAgeNanos;
     long holdNanos = 2 * (nowNanos - startNanos) + HOLD_SLACK_NANOS;
     if (previous.equals(candidate)
         && (previous.callSiteHash == NO_CALL_SITE || previous.callSiteHash == callSiteHash)) {

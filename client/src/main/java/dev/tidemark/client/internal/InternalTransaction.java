@@ -42,10 +42,11 @@ public interface InternalTransaction extends Transaction, InternalReadTransactio
   void runProtectedWrites(ObjectKind kind, Runnable writes);
 
   /**
-   * States that it only votes for a transaction of another process, which read {@code snapshotTid}.
-   * The retries of that one are then recognized by their writes, not by their thread.
+   * States that it only votes for a transaction of another process, which read {@code snapshotTid}
+   * and began {@code ageNanos} before this one. The retries of that one are then recognized by
+   * their writes, not by their thread.
    */
-  void markAsRemoteAttempt(long snapshotTid);
+  void markAsRemoteAttempt(long snapshotTid, long ageNanos);
 
   /**
    * Returns null unless its conflict has left a reservation for the next vote with the same writes.

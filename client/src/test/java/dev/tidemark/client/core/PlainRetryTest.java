@@ -28,6 +28,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reservations for retry loops of {@code begin} and {@code commit}. */
 class PlainRetryTest extends ScriptedSession {
@@ -300,7 +302,7 @@ class PlainRetryTest extends ScriptedSession {
     long[] snapshotTid = {core.getWatermark()};
     Consumer<Transaction> body =
         tx -> {
-          InternalTransaction.fromTransaction(tx).markAsRemoteAttempt(snapshotTid[0]);
+          InternalTransaction.fromTransaction(tx).markAsRemoteAttempt(snapshotTid[0], 0);
           storeObjects(tx, FIRST_OID, LARGE_COUNT);
         };
     repeatAttempts(3, _ -> runAttempt(body));
@@ -311,6 +313,22 @@ class PlainRetryTest extends ScriptedSession {
     assertEvents("begin conflict reserve");
     runAttempt(body);
     assertEvents("begin saved");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, ''", "1450, ' reserve'"})
+  void remoteAttemptReservesOnlyIfItBeganSoonAfterTheConflict(long ageMillis, String lastEvents) {
+    Consumer<Transaction> body =
+        tx -> {
+          InternalTransaction.fromTransaction(tx)
+              .markAsRemoteAttempt(core.getWatermark(), Duration.ofMillis(ageMillis).toNanos());
+          storeObjects(tx, FIRST_OID, LARGE_COUNT);
+        };
+    runAttempt(body);
+    idle(Duration.ofMillis(1500));
+    runAttempt(body);
+
+    assertEvents("begin conflict begin conflict" + lastEvents);
   }
 
   @Test
