@@ -20,9 +20,13 @@ two_moved_servers=(-DVOTERS=3 -DMOVES=2 -DLOSSES=0 -DREBOOTS=2 -DENTRIES=1)
 check_result violated "${two_moved_servers[@]}" -DUNBOUND_ASSIGNMENT
 check_result violated "${two_moved_servers[@]}" -DRELAYED_COMMIT
 recovery=(-DRECOVERY=1 -DLOSSES=0 -DREBOOTS=0 -DPAUSES=2 -DTERMS=2)
-for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT UNVERIFIED_WITNESS STALE_WITNESS; do
+for mutation in NO_EXPIRY KEPT_NONCE NO_RETIREMENT STALE_WITNESS; do
   check_result violated -DVOTERS=3 "${recovery[@]}" "-D$mutation"
 done
+partition=("${recovery[@]}" -DVOTERS=3 -DPARTITIONED=1)
+check_result violated "${partition[@]}" -DSINGLE_WITNESS
+# A limit (docs/operations.md): a holder that runs behind a partition returns a deposit after a recovery.
+check_result violated "${partition[@]}" -DDEPOSITS=1
 paused_server=(-DVOTERS=3 -DPAUSES=1 -DLOSSES=1 -DREBOOTS=0)
 check_result violated "${paused_server[@]}" -DWITNESS_AFTER_RESTART
 check_result violated "${moved_server[@]}" -DPAUSES=1 -DLATE_WITNESS
@@ -43,6 +47,9 @@ check_result safe "${deposit[@]}" -DTERMS=2 -DCANDIDACIES=2
 check_result safe -DVOTERS=3 "${recovery[@]}" -DDEPOSITS=1
 check_result safe -DVOTERS=3 "${recovery[@]}"
 check_result safe -DVOTERS=5 "${recovery[@]}" -DCANDIDACIES=2
+check_result safe "${partition[@]}"
+check_result safe -DVOTERS=4 "${recovery[@]}" -DPARTITIONED=1
+check_result safe -DVOTERS=5 -DRECOVERY=1 -DPARTITIONED=2 -DLOSSES=0 -DREBOOTS=0 -DTERMS=2 -DCANDIDACIES=2 -DENTRIES=1
 check_result safe "${paused_server[@]}"
 check_result safe "${moved_server[@]}" -DPAUSES=1
 check_result safe "${two_moved_servers[@]}"

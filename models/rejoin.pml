@@ -4,7 +4,9 @@
  * Run it with models/check-rejoin.sh.
  *
  * Checked: one leader per term, and every leader holds all entries committed in earlier terms.
- * With RECOVERY, also that no server is elected and no entry is committed after 'member recover'.
+ * With RECOVERY, also that no server is elected and no entry is committed after 'member recover'. If a
+ * minority runs behind a partition meanwhile (PARTITIONED), its delayed messages may still complete
+ * an election or a commit, so the check is then that no more servers than those are ever verified.
  * Assumed: at any time, only a minority has lost data and is not verified again yet. A server
  * that returns to an old disk has lost data, although its marker lets it start verified.
  *
@@ -29,8 +31,8 @@
  * With DEPOSITS, a server moves its marker to a peer (MarkerDeposit.java), and may later be rolled
  * back to the disk that names the token.
  *
- * A verified server whose marker expires is verified again by the reply of any verified server, its
- * witness, unless it has voted or appended meanwhile (MarkerExpiry.java).
+ * A verified server whose marker expires is verified again once every other voter has replied, and
+ * one as a verified witness, unless it has voted or appended meanwhile (WitnessSearch.java).
  *
  * A server's state names no other server, so sorting the servers removes symmetric states.
  */
@@ -60,6 +62,9 @@
 #ifndef RECOVERY /* 1 lets 'member recover' run once, while every server is down or paused */
 #define RECOVERY 0
 #endif
+#ifndef PARTITIONED /* servers that run throughout the recovery, unknown to it */
+#define PARTITIONED 0
+#endif
 #ifndef MOVES /* losses or reboots that leave the old disk and its marker on another machine */
 #define MOVES 0
 #endif
@@ -88,8 +93,8 @@
  *   NO_EXPIRY             a marker outlasts the recovery
  *   KEPT_NONCE            an unverified server keeps its nonce when its marker expires
  *   NO_RETIREMENT         the survivor can start again
- *   UNVERIFIED_WITNESS    an unverified server is a witness
- *   STALE_WITNESS         a witness's reply counts after another expiry
+ *   STALE_WITNESS         the replies count after another expiry
+ *   SINGLE_WITNESS        the witness suffices, without the other voters' replies (PARTITIONED=1)
  * These need PAUSES > 0:
  *   WITNESS_AFTER_RESTART a witness verifies a server whose marker no longer proves its disk
  *   LATE_WITNESS          a witness verifies a server that has taken part in Raft (MOVES=1)
@@ -111,6 +116,7 @@
 
 #define MAJORITY (VOTERS / 2 + 1)
 #define FOUR (VOTERS == 4)
+#define IS_STOPPED (recovered && !PARTITIONED)
 
 /* The kinds of candidacy. */
 #define VERIFIED_MAJORITY 0
@@ -151,6 +157,7 @@
 #define HAS_WITNESS known, 25, 1 /* a reply is on its way */
 /* Of three voters: this process led as c or started after c ended, so c never connected to it. */
 #define LACKS_CONNECTION(c) known, 25 + (c), 1
+#define HAS_EVERY_REPLY known, 29, 1 /* every other voter has replied, verified or not */
 /* The server's nonce in the entry that candidacy c appended at an index, or 0. */
 #define LOGGED_NONCE(c, index) logged, 9 * (c) + 3 * (index) - 12, 7
 
@@ -184,7 +191,7 @@ short depositedDisk;
 bit recovered;
 
 /* The choices of one step. */
-byte s, c, term, length, option;
+byte s, c, term, length, option, partitionedSet;
 hidden int i, j, k, owner, count, temporary, otherLog, otherNonce;
 
 inline markVerified(target) {
@@ -209,6 +216,7 @@ inline stepDown() {
 
 inline endWitnessWait() {
   SET(s, AWAITS_WITNESS, 0);
+  SET(s, HAS_EVERY_REPLY, 0);
   SET(s, HAS_WITNESS, 0)
 }
 
@@ -334,7 +342,7 @@ inline countVotes() {
   for (i : 0 .. VOTERS - 1) {
     SET(i, PROCESS_PRECEDES(c), GET(i, PROCESS_PRECEDES(c)) || (FOUR && elected[c]))
   };
-  assert(!recovered || !elected[c])
+  assert(!IS_STOPPED || !elected[c])
 }
 
 inline logNonce(target) {
@@ -413,14 +421,14 @@ inline acceptEntries() {
        SET(s, ACKNOWLEDGED(c), length);
        count = 0;
        for (i : 0 .. VOTERS - 1) { count = count + (GET(i, ACKNOWLEDGED(c)) >= length) };
-       assert(!recovered || count < MAJORITY || length <= commitIndex[c]);
+       assert(!IS_STOPPED || count < MAJORITY || length <= commitIndex[c]);
        commitIndex[c] = (count >= MAJORITY && length > commitIndex[c] -> length : commitIndex[c])
   :: else
   fi;
   if
   :: VOTERS == 3 && FOLLOWER_COUNTS && !GET(s, LACKS_CONNECTION(c)) &&
        length > initialLength[c] && length > commitIndex[c] ->
-       assert(!recovered);
+       assert(!IS_STOPPED);
        commitIndex[c] = length
   :: else
   fi
@@ -467,23 +475,24 @@ inline expireMarker() {
   forgetNonce(s);
 #endif
 #ifndef STALE_WITNESS
+  SET(s, HAS_EVERY_REPLY, 0);
   SET(s, HAS_WITNESS, 0);
 #endif
   SET(s, AWAITS_WITNESS, GET(s, AWAITS_WITNESS) || !GET(s, UNVERIFIED));
   SET(s, UNVERIFIED, 1)
 }
 
-#ifdef UNVERIFIED_WITNESS
-#define IS_WITNESS(i) 1
-#else
-#define IS_WITNESS(i) !GET(i, UNVERIFIED)
-#endif
-
+/* Only a retired voter never replies, so the replies need no separate steps, except the witness's. */
 inline askWitnesses() {
+  count = 0;
   for (i : 0 .. VOTERS - 1) {
-    SET(s, HAS_WITNESS, GET(s, HAS_WITNESS) || (i != s && !GET(i, RETIRED) && IS_WITNESS(i)))
+    count = count + GET(i, RETIRED);
+    SET(s, HAS_WITNESS, GET(s, HAS_WITNESS) || (i != s && !GET(i, RETIRED) && !GET(i, UNVERIFIED)))
   };
-  skip
+#ifdef SINGLE_WITNESS
+  count = 0;
+#endif
+  SET(s, HAS_EVERY_REPLY, GET(s, HAS_EVERY_REPLY) || count == 0)
 }
 
 inline acceptWitness() {
@@ -492,7 +501,10 @@ inline acceptWitness() {
   forgetNonce(s)
 }
 
-/* The command takes longer than the expiry of a marker, and s is the survivor. */
+/*
+ * The command takes longer than the expiry of a marker, and s is the survivor. The bits of
+ * partitionedSet name the servers that keep running.
+ */
 inline recoverServer() {
   recovered = 1;
   restartServer();
@@ -503,7 +515,13 @@ inline recoverServer() {
   SET((s + 1 + option) % VOTERS, RETIRED, 1);
 #endif
 #ifndef NO_EXPIRY
-  for (s : 0 .. VOTERS - 1) { expireMarker() };
+  count = 0;
+  for (s : 0 .. VOTERS - 1) {
+    if
+    :: ((partitionedSet >> s) & 1) && !GET(s, RETIRED) && count < PARTITIONED -> count++
+    :: else -> expireMarker()
+    fi
+  };
 #endif
   skip
 }
@@ -609,6 +627,9 @@ inline loseData() {
 }
 
 inline checkSafety() {
+  count = 0;
+  for (i : 0 .. VOTERS - 1) { count = count + !GET(i, UNVERIFIED) };
+  assert(!recovered || !PARTITIONED || count <= PARTITIONED);
   for (i : 1 .. candidacyCount) {
     for (j : 1 .. candidacyCount) {
       assert(i == j || !elected[i] || !elected[j] || candidacyTerm[i] != candidacyTerm[j]);
@@ -733,7 +754,11 @@ active proctype cluster() {
             choose(option, 0, MAY_MOVE);
             d_step { rebootCount++; leaveDisk(); restartServer() }
        :: pauseCount < PAUSES -> d_step { pauseCount++; expireMarker() }
-       :: RECOVERY && !recovered -> choose(option, 0, 2 * FOUR); d_step { recoverServer() }
+       :: RECOVERY && !recovered ->
+            choose(option, 0, 2 * FOUR);
+            length = (PARTITIONED -> (1 << VOTERS) - 1 : 0);
+            choose(partitionedSet, 0, length);
+            d_step { recoverServer() }
        :: depositCount < DEPOSITS && !GET(s, UNVERIFIED) ->
             choose(option, 0, VOTERS - 1);
             if
@@ -743,12 +768,12 @@ active proctype cluster() {
        :: GET(s, HAS_DEPOSITED) && lossCount < LOSSES -> d_step { rollBackToDeposit() }
        :: GET(s, AWAITS_TOKEN) -> d_step { withdrawToken() }
        :: GET(s, AWAITS_WITNESS) && !GET(s, HAS_WITNESS) -> d_step { askWitnesses() }
-       :: GET(s, HAS_WITNESS) -> d_step { acceptWitness() }
+       :: GET(s, HAS_WITNESS) && GET(s, HAS_EVERY_REPLY) -> d_step { acceptWitness() }
        :: returnCount < RETURNS && GET(s, HAS_OLD_DISK) -> d_step { returnToOldDisk() }
        :: else -> goto next
        fi;
        d_step { checkSafety(); normalizeState() };
-next:  s = 0; c = 0; term = 0; length = 0; option = 0
+next:  s = 0; c = 0; term = 0; length = 0; option = 0; partitionedSet = 0
      }
   od
 }

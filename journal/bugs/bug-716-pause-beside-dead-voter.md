@@ -1,5 +1,8 @@
 # Bug 716: a pause of a minute beside a dead voter left no primary
 
+**Open again beside a silent voter.** The fix below let one partitioned voter revive a replaced cluster, so every voter must now answer
+([bug 1200](bug-1200-witness-revives-recovered-cluster.md)). The rest of this entry describes the first fix.
+
 - **Found by:** a model's independent test of release 0.4, with server processes.
 - **Symptom:** One of three voters was dead, and another got SIGSTOP for 62 s. Nothing committed afterwards until an operator acted. A crash with a restart
   after a minute had the same effect. Release 0.3 continued.

@@ -9,14 +9,21 @@ import dev.tidemark.replication.microraft.peer.PeerMessage;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteReply;
 import dev.tidemark.replication.microraft.peer.PeerMessage.VoteRequest;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies a voter whose marker has expired but still proves its disk. No voter is verified after a
- * forced recovery, so one that is, a witness, shows that none has run. Until it answers, this
- * server neither votes nor appends, so that it continues like one whose pause was merely longer. It
- * abandons the search, and its marker, when the others can verify it by the {@link RejoinGate}.
+ * Verifies a voter whose marker has expired but still proves its disk. The survivor of a forced
+ * recovery never runs again, so a reply from every other voter shows that none has run. One reply
+ * must come from a verified voter, the witness, since this server's membership may be outdated. A
+ * witness alone shows nothing: it may have run behind a partition throughout the recovery.
+ *
+ * <p>Until then, this server neither votes nor appends, so that it continues like one whose pause
+ * was merely longer. It abandons the search, and its marker, when the others can verify it by the
+ * {@link RejoinGate}.
  *
  * <p>It belongs to the Raft thread. {@code models/rejoin.pml} checks the rule.
  */
@@ -24,15 +31,19 @@ final class WitnessSearch {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessSearch.class);
 
   /**
-   * The election timeouts for which a witness is preferred to a leader or a candidate, whose
+   * The election timeouts for which the replies are preferred to a leader or a candidate, whose
    * messages may have waited in a socket throughout the pause.
    */
   private static final int REPLY_TIMEOUTS = 5;
 
   private final RaftContext context;
   private final int selfId;
+  private final Set<Integer> repliedIds = new HashSet<>();
+  private boolean hasWitness;
   private boolean pending;
-  private long startNanos;
+
+  /** When a leader or a candidate first reached this server during the search. */
+  private @Nullable Long firstContactNanos;
 
   WitnessSearch(RaftContext context, int selfId) {
     this.context = context;
@@ -46,7 +57,9 @@ final class WitnessSearch {
   /** Makes this server unverified with {@code nonce}, which only a later reply can name. */
   void startSearch(long nonce) throws IOException {
     pending = true;
-    startNanos = context.getNanos();
+    repliedIds.clear();
+    hasWitness = false;
+    firstContactNanos = null;
     context.getGate().revokeVerification(nonce);
     context.getLog().markExpired();
     context.schedule(() -> sendRequests(nonce), 0);
@@ -74,14 +87,20 @@ final class WitnessSearch {
   }
 
   void onRequest(Member sender, WitnessRequest request) {
-    if (context.getGate().isVerified() && isVoter(selfId)) {
-      context.getNetwork().sendMessage(sender, new WitnessReply(request.nonce()));
-    }
+    boolean isVerifiedVoter = context.getGate().isVerified() && isVoter(selfId);
+    context.getNetwork().sendMessage(sender, new WitnessReply(request.nonce(), isVerifiedVoter));
   }
 
   void onReply(Member sender, WitnessReply reply) {
-    if (isPendingWith(reply.nonce())) {
-      LOG.info("Member {} is verified, so the marker of member {} counts", sender.id(), selfId);
+    if (!isPendingWith(reply.nonce())) {
+      return;
+    }
+    repliedIds.add(sender.id());
+    hasWitness |= reply.verifiedVoter();
+    if (hasWitness
+        && context.getConsensus().listVoterIds().stream()
+            .allMatch(id -> id == selfId || repliedIds.contains(id))) {
+      LOG.info("Every voter has replied, so the marker of member {} counts", selfId);
       pending = false;
       context.getGate().markVerified();
     }
@@ -95,8 +114,12 @@ final class WitnessSearch {
         || (message instanceof VoteRequest request && request.preVote())) {
       return true;
     }
+    if (firstContactNanos == null) {
+      firstContactNanos = context.getNanos();
+    }
     if ((message instanceof VoteRequest request && request.assignedNonce() != PeerMessage.VERIFIED)
-        || context.getNanos() - startNanos >= REPLY_TIMEOUTS * context.getElectionTimeoutNanos()) {
+        || context.getNanos() - firstContactNanos
+            >= REPLY_TIMEOUTS * context.getElectionTimeoutNanos()) {
       abandonSearch();
     }
     return !pending;

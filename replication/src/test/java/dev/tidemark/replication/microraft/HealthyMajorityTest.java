@@ -24,8 +24,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A majority that can write commits again after any interruption of one of its voters that loses no
- * proof of its disk, whatever keeps the minority from helping. For a longer search, set {@code
- * -Dtidemark.majoritySeedCount}.
+ * proof of its disk, whatever keeps the minority from helping. Beside a silent voter, a crash or
+ * pause must end before the marker expires ({@link MarkerExpiryTest}). For a longer search, set
+ * {@code -Dtidemark.majoritySeedCount}.
  */
 class HealthyMajorityTest {
   private static final int SEED_COUNT = Integer.getInteger("tidemark.majoritySeedCount", 2);
@@ -37,7 +38,12 @@ class HealthyMajorityTest {
     PAUSED,
     FULL_DISK,
     HUNG_DISK,
-    COPYING
+    COPYING;
+
+    /** A voter whose disk writes are suspended stops answering when it has to save a vote. */
+    boolean isSilent() {
+      return this != COPYING;
+    }
   }
 
   enum Interruption {
@@ -75,16 +81,21 @@ class HealthyMajorityTest {
     List<Node> majority = new ArrayList<>(cluster.getNodesByRole());
     List<Node> partitionedNodes = new ArrayList<>();
     impairVoter(majority.removeLast(), state, majority, partitionedNodes);
+    boolean hasSilentVoter = state.isSilent();
     if (majority.size() == 4) {
       MinorityState secondState =
           MinorityState.values()[random.nextInt(MinorityState.values().length)];
       impairVoter(majority.removeLast(), secondState, majority, partitionedNodes);
+      hasSilentVoter |= secondState.isSilent();
     }
 
     List<Step> steps = new ArrayList<>();
     for (Interruption interruption : Interruption.values()) {
       steps.add(new Step(interruption, Duration.ofMillis(random.nextInt(3000))));
-      steps.add(new Step(interruption, EXPIRY.plusMillis(random.nextInt(3000))));
+      boolean isClean =
+          interruption == Interruption.CLEAN_RESTART || interruption == Interruption.CLEAN_REBOOT;
+      Duration longDuration = isClean || !hasSilentVoter ? EXPIRY : EXPIRY.minusSeconds(5);
+      steps.add(new Step(interruption, longDuration.plusMillis(random.nextInt(3000))));
     }
     Collections.shuffle(steps, random);
     for (Step step : steps) {

@@ -1,6 +1,7 @@
 package dev.tidemark.replication.microraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.replication.LogCluster.Node;
 import dev.tidemark.replication.LogSettings;
@@ -8,6 +9,7 @@ import dev.tidemark.replication.microraft.FaultyCluster.Backup;
 import dev.tidemark.replication.microraft.store.DurableLog;
 import dev.tidemark.replication.simulation.SimulatedMachine.Component;
 import dev.tidemark.replication.simulation.SimulatedRuntime;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +44,7 @@ class MarkerExpiryTest {
 
   @AfterEach
   void stopCluster() throws IOException {
+    cluster.getNodes().forEach(node -> cluster.getMachine(node).resumeComponents());
     cluster.close();
   }
 
@@ -135,9 +138,9 @@ class MarkerExpiryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expiredMarkerCountsOnceAVerifiedVoterAnswers(boolean restartsDuringSearch) {
+  void expiredMarkerCountsOnceEveryVoterAnswers(boolean restartsDuringSearch) {
     Node paused = majority.getLast();
-    cluster.stop(third);
+    stallThirdServer();
     cluster.partition(List.of(paused));
     pauseServers(List.of(paused), EXPIRY);
     runtime.runFor(Duration.ofSeconds(10));
@@ -152,11 +155,78 @@ class MarkerExpiryTest {
     cluster.commit();
   }
 
+  /** The third server may have been recovered while the running one was behind a partition. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterThatRanThroughoutARecoveryVerifiesNoExpiredMarker(boolean isPaused) {
+    Node running = majority.getFirst();
+    Node expired = majority.getLast();
+    cluster.stop(third);
+    cluster.partition(List.of(running));
+    if (isPaused) {
+      pauseServers(List.of(expired), EXPIRY);
+    } else {
+      cluster.stop(expired);
+      runtime.runFor(EXPIRY);
+      expired.start(false);
+    }
+    cluster.partition(List.of());
+
+    cluster.assertNoLeaderIsElected();
+    assertThat(expired.getLog().isVerified()).isFalse();
+    third.start(false);
+    cluster.commit();
+    cluster.waitUntilCaughtUp();
+  }
+
+  /** The two servers have the same inputs as in the previous test, in which they must not elect. */
+  @Test
+  @ExpectedFailure(bug = 716, message = "a commit after the pause")
+  void majorityCommitsAfterALongPauseBesideADeadVoter() {
+    cluster.stop(third);
+    pauseServers(List.of(majority.getLast()), EXPIRY);
+
+    assertThatCode(cluster::commit).as("a commit after the pause").doesNotThrowAnyException();
+  }
+
+  /** The two servers have the same inputs as in a clean reboot beside a dead voter. */
+  @Test
+  @ExpectedFailure(bug = 1280, message = "verified by its deposit")
+  void holderThatRanThroughoutARecoveryReturnsNoDeposit() {
+    Node depositor = majority.getLast();
+    cluster.stop(third);
+    cluster.shutDown(depositor);
+    cluster.partition(List.of(majority.getFirst()));
+    runtime.runFor(EXPIRY);
+    cluster.partition(List.of());
+    depositor.start(false);
+    runtime.runFor(Duration.ofSeconds(10));
+
+    assertThat(depositor.getLog().isVerified()).as("verified by its deposit").isFalse();
+  }
+
+  @Test
+  void replyOfAnUnverifiedVoterDoesNotOutlastAnotherPause() {
+    Node witness = majority.getFirst();
+    Node paused = majority.getLast();
+    cluster.partition(List.of(witness));
+    cluster.stop(third);
+    pauseServers(List.of(paused), EXPIRY);
+    third.start(false);
+    runtime.runFor(Duration.ofSeconds(5));
+    cluster.stop(third);
+    pauseServers(List.of(paused), EXPIRY);
+    cluster.partition(List.of());
+
+    cluster.assertNoLeaderIsElected();
+    assertThat(paused.getLog().isVerified()).isFalse();
+  }
+
   @Test
   void replyOfAWitnessDoesNotOutlastAnotherPause() {
     Node witness = majority.getFirst();
     Node paused = majority.getLast();
-    cluster.stop(third);
+    stallThirdServer();
     cluster.getMachine(paused).suspendComponents(Component.values());
     runtime.runFor(EXPIRY);
     cluster.getMachine(witness).suspendComponents(Component.RAFT_THREAD);
@@ -165,6 +235,8 @@ class MarkerExpiryTest {
     cluster.getMachine(paused).suspendComponents(Component.values());
     cluster.getMachine(witness).resumeComponents();
     runtime.runFor(Duration.ofMillis(200));
+    cluster.getMachine(third).resumeComponents();
+    cluster.stop(third);
     pauseServers(majority, EXPIRY);
 
     assertMajorityNeedsThirdServer();
@@ -174,7 +246,7 @@ class MarkerExpiryTest {
   @ValueSource(booleans = {false, true})
   void witnessVerifiesNoServerThatWasRestored(boolean restoresMarker) throws IOException {
     Node restored = majority.getLast();
-    cluster.stop(third);
+    stallThirdServer();
     cluster.stop(restored);
     Backup backup = cluster.takeBackup(restored);
     byte[] marker = cluster.readMarker(restored);
@@ -246,6 +318,11 @@ class MarkerExpiryTest {
     cluster.restoreBackup(restored, backup);
     cluster.writeMarker(restored, marker);
     return value;
+  }
+
+  /** It then acknowledges no entry, but answers requests until it has to save a vote. */
+  private void stallThirdServer() {
+    cluster.getMachine(third).suspendComponents(Component.DISK_WRITES);
   }
 
   private void pauseServers(List<Node> nodes, Duration period) {

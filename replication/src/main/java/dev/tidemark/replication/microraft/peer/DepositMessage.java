@@ -28,9 +28,11 @@ public sealed interface DepositMessage extends PeerMessage {
   /** {@code returned} is true if the sender held the token, and gives it to no other process. */
   record WithdrawalReply(boolean returned) implements DepositMessage {}
 
-  /** Asks whether the receiver is a verified voter. {@code nonce} is that of the sender. */
+  /**
+   * Asks whether the receiver runs, and is a verified voter. {@code nonce} is that of the sender.
+   */
   record WitnessRequest(long nonce) implements DepositMessage {}
 
-  /** Only a verified voter sends it. {@code nonce} is that of the request. */
-  record WitnessReply(long nonce) implements DepositMessage {}
+  /** {@code nonce} is that of the request. */
+  record WitnessReply(long nonce, boolean verifiedVoter) implements DepositMessage {}
 }

@@ -197,7 +197,8 @@ final class PeerCodec {
       }
       case WitnessRequest(long nonce) ->
           frame.writeByte(WITHDRAWAL_REQUEST).writeInt(0).writeLong(WITNESS_TOKEN).writeLong(nonce);
-      case WitnessReply(long nonce) -> frame.writeByte(WITNESS_REPLY).writeInt(0).writeLong(nonce);
+      case WitnessReply(long nonce, boolean verifiedVoter) ->
+          frame.writeByte(WITNESS_REPLY).writeInt(0).writeLong(nonce).writeBoolean(verifiedVoter);
       case WithdrawalRequest(long token, long processId) ->
           frame.writeByte(WITHDRAWAL_REQUEST).writeInt(0).writeLong(token).writeLong(processId);
       case WithdrawalReply(boolean returned) ->
@@ -274,7 +275,7 @@ final class PeerCodec {
             ? new WitnessRequest(frame.readLong())
             : new WithdrawalRequest(token, frame.readLong());
       }
-      case WITNESS_REPLY -> new WitnessReply(frame.readLong());
+      case WITNESS_REPLY -> new WitnessReply(frame.readLong(), frame.readBoolean());
       case WITHDRAWAL_REPLY -> new WithdrawalReply(frame.readBoolean());
       default -> throw new CorruptedFrameException("Unknown message type " + type);
     };

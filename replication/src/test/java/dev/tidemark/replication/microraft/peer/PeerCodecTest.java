@@ -28,7 +28,8 @@ class PeerCodecTest {
             new StopReply(true, false, true),
             new WithdrawalRequest(3, 4),
             new WitnessRequest(4),
-            new WitnessReply(4))) {
+            new WitnessReply(4, false),
+            new WitnessReply(4, true))) {
       assertThat(decodeExtended(message, 0)).isEqualTo(message);
       assertThat(decodeExtended(message, 13)).isEqualTo(message);
     }
