@@ -58,14 +58,19 @@ final class Compactor {
   boolean compactSegment() throws IOException {
     Segment segment = selectSegment();
     if (segment == null) {
+      segment = selectSegmentForBlockedMerge();
+    }
+    if (segment == null) {
       return false;
     }
     try {
-      relocateRecords(segment);
+      if (!relocateRecords(segment)) {
+        return true;
+      }
     } catch (DamagedRecordException e) {
       logger.warn(e.getMessage());
     }
-    if (store.hasLiveBytes(segment) && !stopping.getAsBoolean()) {
+    if (store.hasLiveBytes(segment)) {
       segment.damaged = true;
       logger.warn("Segment {} is kept until its damaged records are replaced", segment.getPath());
     }
@@ -83,7 +88,7 @@ final class Compactor {
       long segmentLiveBytes = segment.liveBytes;
       long segmentGarbageBytes = segment.sizeBytes - segmentLiveBytes;
       liveBytes += segmentLiveBytes;
-      if (segment.sealed && !segment.damaged && segmentLiveBytes > 0 && segmentGarbageBytes > 0) {
+      if (isCompactable(segment) && segmentLiveBytes > 0 && segmentGarbageBytes > 0) {
         garbageBytes += segmentGarbageBytes;
         candidates.add(segment);
       }
@@ -112,6 +117,49 @@ final class Compactor {
     return expired;
   }
 
+  /**
+   * A segment of patches is freed only after all of its chains are merged, which can take many
+   * times its size. A compaction of their bases merges them too, and without history it frees what
+   * it has written. If the next base's segment does not fit, other garbage makes space for it.
+   */
+  private @Nullable Segment selectSegmentForBlockedMerge() throws IOException {
+    long baseAddress = store.blockedBaseAddress;
+    if (baseAddress == RecordAddress.NONE || store.horizonTid < store.lastTid) {
+      return null;
+    }
+    Segment base = store.segments.findSegment(baseAddress);
+    if (base == null || base.liveBytes == 0) {
+      return null;
+    }
+    // Such a segment may have no garbage at all. Its live bytes are rounded up.
+    long maxCopyBytes = store.getMaxUrgentCopyBytes();
+    if (!base.damaged && Math.min(base.liveBytes, base.sizeBytes) <= maxCopyBytes) {
+      sealIfActive(base);
+      return base;
+    }
+    List<Segment> candidates = new ArrayList<>(store.segments.getSegments());
+    candidates.removeIf(segment -> !isCompactable(segment) || segment.liveBytes > maxCopyBytes);
+    return findBestSegment(candidates);
+  }
+
+  private static boolean isCompactable(Segment segment) {
+    return !segment.holdsPatches && segment.sealed && !segment.damaged;
+  }
+
+  private void sealIfActive(Segment segment) {
+    store.relocationLock.lock();
+    store.writeLock.lock();
+    try {
+      if (!segment.sealed) {
+        store.hotWriter.sealSegment();
+        store.coldWriter.sealSegment();
+      }
+    } finally {
+      store.writeLock.unlock();
+      store.relocationLock.unlock();
+    }
+  }
+
   private @Nullable Segment findBestSegment(List<Segment> candidates) {
     Segment best = null;
     double bestScore = 0;
@@ -128,15 +176,21 @@ final class Compactor {
     return best;
   }
 
-  private void relocateRecords(Segment segment) {
+  /**
+   * Returns false if it stops early. Merged chains can be larger than their bases, and a write that
+   * waits for space would block the checkpoints.
+   */
+  private boolean relocateRecords(Segment segment) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment buffer = arena.allocate(READ_BYTES);
       long offset = 0;
-      while (offset + RecordHeader.MIN_BYTES <= segment.sizeBytes
-          && segment.liveBytes > 0
-          && !stopping.getAsBoolean()) {
+      while (offset + RecordHeader.MIN_BYTES <= segment.sizeBytes && segment.liveBytes > 0) {
+        if (stopping.getAsBoolean() || store.isSpaceExhausted()) {
+          return false;
+        }
         offset += relocateWindow(segment, offset, buffer);
       }
+      return true;
     }
   }
 

@@ -61,16 +61,16 @@ final class MergeScheduler {
     List<DueSegment> dueSegments = updateSchedule();
     boolean isOverdue = dueSegments.stream().anyMatch(DueSegment::isOverdue);
     if (!isOverdue) {
-      store.isMergeBlocked = false;
+      store.blockedBaseAddress = RecordAddress.NONE;
       if (dueChainCount < 1) {
         return false;
       }
     }
     if (!merger.hasSpaceForBatch()) {
-      store.isMergeBlocked = isOverdue;
+      store.blockedBaseAddress = isOverdue ? findNextBase(dueSegments) : RecordAddress.NONE;
       return false;
     }
-    store.isMergeBlocked = false;
+    store.blockedBaseAddress = RecordAddress.NONE;
     if (listedSegments.isEmpty()) {
       listChains(dueSegments);
     }
@@ -85,6 +85,25 @@ final class MergeScheduler {
       finishListedSegments();
     }
     return true;
+  }
+
+  /** Skips the listed chains that have ended or moved. Returns the next one's base, or NONE. */
+  private long findNextBase(List<DueSegment> dueSegments) {
+    if (listedSegments.isEmpty()) {
+      listChains(dueSegments);
+    }
+    for (; nextOidIndex < listedOids.size(); nextOidIndex++) {
+      long oid = listedOids.getLong(nextOidIndex);
+      if (isListedChain(oid)) {
+        return store.index.getWholeAddress(oid);
+      }
+    }
+    finishListedSegments();
+    return RecordAddress.NONE;
+  }
+
+  private boolean isListedChain(long oid) {
+    return listedIds.contains(store.index.getChainSegmentId(oid));
   }
 
   /** Updates {@link #dueChainCount}, and returns the segments to empty, oldest first. */
@@ -182,7 +201,7 @@ final class MergeScheduler {
     while (nextOidIndex < listedOids.size()
         && oids.size() < Math.min(maxCount, ChainMerger.MAX_BATCH_CHAIN_COUNT)) {
       long oid = listedOids.getLong(nextOidIndex++);
-      if (listedIds.contains(store.index.getChainSegmentId(oid))) {
+      if (isListedChain(oid)) {
         oids.add(oid);
       }
     }

@@ -68,8 +68,8 @@ final class StoreState implements AutoCloseable {
   /** Whether a compaction is due, but fits the disk only once the horizon has risen. */
   volatile boolean isCompactionBlocked;
 
-  /** The same for a merge of chains. */
-  volatile boolean isMergeBlocked;
+  /** The base of the next overdue chain, while the disk has no space for a merge; else NONE. */
+  volatile long blockedBaseAddress = RecordAddress.NONE;
 
   /** The TIDs above which the horizon must not rise. */
   private final Map<Object, Long> horizonHolds = new ConcurrentHashMap<>();
@@ -158,10 +158,22 @@ final class StoreState implements AutoCloseable {
     return disk.getUsableBytes(directory) - settings.minSegmentBytes() / CHECKPOINT_SPACE_DIVISOR;
   }
 
+  /** Like {@link #getMaxReclaimCopyBytes}, but leaves the checkpoint only half of its space. */
+  long getMaxUrgentCopyBytes() throws IOException {
+    return getMaxReclaimCopyBytes() + settings.minSegmentBytes() / CHECKPOINT_SPACE_DIVISOR / 2;
+  }
+
+  /** Returns whether less than a quarter of the space for a checkpoint is left. */
+  boolean isSpaceExhausted() throws IOException {
+    return disk.getUsableBytes(directory)
+        < settings.minSegmentBytes() / CHECKPOINT_SPACE_DIVISOR / 4;
+  }
+
   /** Implements {@link SegmentObjectStore#measureSpace}. */
   StoreSpace measureSpace(long tid) {
     long releasedBytes = segments.getSpareFiles().getSizeBytes() + exportLinks.getHeldBytes();
-    long retainedBytes = isCompactionBlocked || isMergeBlocked ? getHistoryBytes() : 0;
+    long retainedBytes =
+        isCompactionBlocked || blockedBaseAddress != RecordAddress.NONE ? getHistoryBytes() : 0;
     for (Segment segment : segments.getSegments()) {
       if (!segment.holdsPatches && segment.sealed && segment.liveBytes == 0) {
         if (segment.supersededTid <= tid) {

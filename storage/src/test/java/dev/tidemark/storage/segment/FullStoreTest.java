@@ -11,6 +11,7 @@ import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store reclaims space when it has almost none, and reports what it can reclaim. */
@@ -59,6 +61,70 @@ class FullStoreTest extends RandomCommitsFixture {
     for (long oid = 0; oid < OBJECT_COUNT; oid++) {
       assertVersionMatches(store, oid, store.getLastTid());
     }
+  }
+
+  /** Only segments that contain garbage fit if {@code usablePercent} of a segment is 100. */
+  @ParameterizedTest
+  @CsvSource({"0, 125", "0, 250", "40, 100"})
+  void reclaimsPatchesWithTheSpaceOfOneCompaction(int rewrittenPercent, int usablePercent) {
+    openStore();
+    writeObjects(OBJECT_COUNT);
+    for (long oid = 0; oid < 100; oid++) {
+      if (random.nextInt(100) < rewrittenPercent) {
+        applyCommit(List.of(new Put(oid, Envelope.encode(new byte[8], new long[0]))), List.of());
+      }
+    }
+    long wholeBytes = store.getSizeBytes();
+    updateObjects(0);
+    long patchBytes = store.getSizeBytes() - wholeBytes;
+    setUsableBytes(SEGMENT_BYTES * usablePercent / 100);
+
+    store.setHorizon(store.getLastTid());
+    runMaintenance();
+
+    assertThat(disk.getUsableBytes(DIRECTORY)).isGreaterThan(patchBytes * 2 / 3);
+    for (long oid = 0; oid < OBJECT_COUNT; oid++) {
+      assertVersionMatches(store, oid, store.getLastTid());
+    }
+  }
+
+  @Test
+  void compactionStopsIfMergedChainsOutgrowTheFreeSpace() {
+    int segmentBytes = 8 << 20;
+    openStore(
+        new SegmentSettings(0.4, segmentBytes, 64 << 10, 16 << 10, Duration.ZERO, Duration.ZERO));
+    writeObjects(OBJECT_COUNT);
+    updateObjects(OBJECT_BYTES / 5);
+    setUsableBytes(segmentBytes * 3 / 4);
+
+    store.setHorizon(store.getLastTid());
+    runMaintenance();
+
+    assertThat(disk.getUsableBytes(DIRECTORY)).isBetween(1L, segmentBytes / 16L);
+    setUsableBytes(1L << 30);
+    runMaintenance();
+    for (long oid = 0; oid < OBJECT_COUNT; oid++) {
+      assertThat(store.loadPart(oid, store.getLastTid(), 0, 1)).as("a whole record").isNotNull();
+      assertVersionMatches(store, oid, store.getLastTid());
+    }
+  }
+
+  /** Logs four deltas of each object, which change a fifth of it or append {@code addedBytes}. */
+  private void updateObjects(int addedBytes) {
+    for (int round = 0; round < 4; round++) {
+      for (long oid = 0; oid < OBJECT_COUNT; oid++) {
+        byte[] previous = Envelope.getData(model.load(oid, model.getLastTid()).envelope());
+        if (previous.length >= OBJECT_BYTES) {
+          byte[] data = Arrays.copyOf(previous, previous.length + addedBytes);
+          byte[] change = new byte[OBJECT_BYTES / 5];
+          random.nextBytes(change);
+          System.arraycopy(change, 0, data, data.length - change.length, change.length);
+          Put write = new Put(oid, Envelope.encode(data, new long[0]));
+          assertThat(applyLoggedCommit(List.of(write), List.of())).isOne();
+        }
+      }
+    }
+    store.sync();
   }
 
   @Test
@@ -150,9 +216,13 @@ class FullStoreTest extends RandomCommitsFixture {
   }
 
   private void openStore() {
+    openStore(SETTINGS);
+  }
+
+  private void openStore(SegmentSettings settings) {
     store =
         SegmentObjectStore.open(
-            StoreEnvironment.createDeterministic(disk, () -> 0), DIRECTORY, SETTINGS);
+            StoreEnvironment.createDeterministic(disk, () -> 0), DIRECTORY, settings);
   }
 
   private void writeObjects(int objectCount) {
