@@ -14,6 +14,7 @@ public sealed interface CopiedVersion {
     return switch (this) {
       case Whole(_, _, byte[] envelope) -> envelope == null ? 0 : envelope.length;
       case Patched patched -> patched.patch().length;
+      case LoggedDelta delta -> delta.payload().length;
       case Unreadable _ -> 0;
     };
   }
@@ -23,6 +24,12 @@ public sealed interface CopiedVersion {
 
   /** A stored {@link Patch} on the version that precedes it in the same chunk. */
   record Patched(long oid, long tid, byte[] patch) implements CopiedVersion {}
+
+  /**
+   * The payload of a logged delta on the version that precedes it in the same chunk. Only a store
+   * at format level 4 has these.
+   */
+  record LoggedDelta(long oid, long tid, byte[] payload) implements CopiedVersion {}
 
   /**
    * A version that the source cannot read.

@@ -3,6 +3,7 @@ package dev.tidemark.server.copy;
 import dev.tidemark.protocol.ErrorCode;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.CopiedVersion;
+import dev.tidemark.storage.CopiedVersion.LoggedDelta;
 import dev.tidemark.storage.CopiedVersion.Patched;
 import dev.tidemark.storage.CopiedVersion.Unreadable;
 import dev.tidemark.storage.CopiedVersion.Whole;
@@ -32,6 +33,9 @@ public final class VersionChunks {
   private static final byte PATCH = 2;
   private static final byte UNREADABLE = 3;
 
+  /** A receiver below format level 4 stops at the export's checkpoint, before it gets a chunk. */
+  private static final byte LOGGED_DELTA = 4;
+
   private VersionChunks() {}
 
   public static byte[] encodeChunk(Chunk chunk) {
@@ -54,6 +58,7 @@ public final class VersionChunks {
     return switch (version) {
       case Whole whole -> whole.envelope() == null ? DELETE : WHOLE;
       case Patched _ -> PATCH;
+      case LoggedDelta _ -> LOGGED_DELTA;
       case Unreadable _ -> UNREADABLE;
     };
   }
@@ -62,6 +67,7 @@ public final class VersionChunks {
     return switch (version) {
       case Whole(_, _, byte[] envelope) -> envelope == null ? new byte[0] : envelope;
       case Patched patched -> patched.patch();
+      case LoggedDelta delta -> delta.payload();
       case Unreadable unreadable ->
           ByteBuffer.allocate(UNREADABLE_BYTES)
               .putLong(unreadable.startTid())
@@ -101,6 +107,7 @@ public final class VersionChunks {
       case WHOLE -> new Whole(oid, tid, payload);
       case DELETE -> new Whole(oid, tid, null);
       case PATCH -> new Patched(oid, tid, payload);
+      case LOGGED_DELTA -> new LoggedDelta(oid, tid, payload);
       case UNREADABLE -> {
         ByteBuffer fields = ByteBuffer.wrap(payload);
         yield new Unreadable(

@@ -100,6 +100,15 @@ public final class DeltaCodec {
     return ByteBuffer.wrap(payload).getLong();
   }
 
+  /** Returns whether the primary has encoded {@code payload}, which is then valid in any store. */
+  static boolean isLogged(byte[] payload) {
+    return Envelope.getKind(getInnerEnvelope(payload)) == ObjectKind.PATCH;
+  }
+
+  private static byte[] getInnerEnvelope(byte[] payload) {
+    return Arrays.copyOfRange(payload, Long.BYTES, payload.length);
+  }
+
   /**
    * Returns the expanded envelope, or null if {@code baseEnvelope} differs from the base that the
    * primary has read.
@@ -116,7 +125,7 @@ public final class DeltaCodec {
     List<ByteBuffer> deltas = new ArrayList<>(payloads.size());
     boolean isLogged = false;
     for (byte[] payload : payloads) {
-      byte[] delta = Compression.expand(Arrays.copyOfRange(payload, Long.BYTES, payload.length));
+      byte[] delta = Compression.expand(getInnerEnvelope(payload));
       deltas.add(Envelope.viewData(ByteBuffer.wrap(delta)));
       isLogged |= Envelope.getKind(delta) == ObjectKind.PATCH;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.storage.segment;
 
 import dev.tidemark.protocol.Mutation.Delta;
+import dev.tidemark.storage.CopiedVersion;
 import dev.tidemark.storage.Patch;
 import dev.tidemark.storage.segment.VersionReader.StoredVersion;
 import java.util.function.LongConsumer;
@@ -49,8 +50,19 @@ final class LoggedDeltas {
 
   /** Returns the number of bytes that it adds to the history. */
   long appendDelta(long tid, Delta delta) {
-    long oid = delta.oid();
-    byte[] payload = DeltaCodec.getPayload(delta);
+    return appendPayload(
+        tid, delta.oid(), DeltaCodec.getPayload(delta), getChainLimit(delta.oid()));
+  }
+
+  /**
+   * Like {@link #appendDelta}, but the chain may become as long as on the source. Shorter chains
+   * would take more space than the source has announced.
+   */
+  long appendCopiedDelta(CopiedVersion.LoggedDelta delta) {
+    return appendPayload(delta.tid(), delta.oid(), delta.payload(), Patch.MAX_CHAIN_LENGTH);
+  }
+
+  private long appendPayload(long tid, long oid, byte[] payload, int chainLimit) {
     if (store.index.getTid(oid) != DeltaCodec.getBaseTid(payload)
         || !store.index.getKind(oid).isObject()) {
       // A store copy that could not read the object's last version may not know its TID.
@@ -58,7 +70,7 @@ final class LoggedDeltas {
     }
     long address = store.index.getAddress(oid);
     int chainLength = RecordAddress.getChainLength(address);
-    if (chainLength < getChainLimit(oid)) {
+    if (chainLength < chainLimit) {
       return patchAppender.appendDelta(tid, oid, payload, address);
     }
     boolean isChainFull = chainLength >= Patch.MAX_CHAIN_LENGTH;

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.Version;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.storage.ChangeSet;
 import dev.tidemark.storage.CommitScanner;
+import dev.tidemark.storage.CopiedVersion;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.IndexVisitor;
 import dev.tidemark.storage.ObjectStore;
@@ -202,6 +203,17 @@ public final class SegmentObjectStore implements ObjectStore {
       throw e;
     } finally {
       store.writeLock.unlock();
+    }
+  }
+
+  /** For a {@link StoreImporter}, which holds the write lock. */
+  void appendCopiedDelta(CopiedVersion.LoggedDelta delta) {
+    store.checkFailure();
+    try {
+      store.history.addBytes(delta.tid(), loggedDeltas.appendCopiedDelta(delta));
+    } catch (RuntimeException | Error e) {
+      store.recordFailure(e);
+      throw e;
     }
   }
 

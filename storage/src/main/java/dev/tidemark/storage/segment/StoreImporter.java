@@ -50,6 +50,7 @@ public final class StoreImporter {
           case CopiedVersion.Whole whole -> importVersion(whole, true);
           case CopiedVersion.Patched(long oid, long tid, byte[] patch) ->
               importPatch(tid, Patch.decode(oid, tid, patch));
+          case CopiedVersion.LoggedDelta delta -> importDelta(delta);
           case CopiedVersion.Unreadable unreadable -> appendDamagedRecord(unreadable);
         }
       }
@@ -86,6 +87,12 @@ public final class StoreImporter {
       } finally {
         store.writeLock.unlock();
       }
+    }
+  }
+
+  private void importDelta(CopiedVersion.LoggedDelta delta) {
+    if (delta.tid() > getImportedTid(delta.oid())) {
+      owner.appendCopiedDelta(delta);
     }
   }
 

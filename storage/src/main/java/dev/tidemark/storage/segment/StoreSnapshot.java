@@ -370,10 +370,12 @@ public final class StoreSnapshot implements AutoCloseable {
       return new CopiedVersion.Whole(oid, header.tid(), null);
     }
     boolean isPatch = RecordAddress.isPatch(record.address());
-    byte[] patch =
-        isPatch && followsPredecessor && !ObjectDeltas.isDelta(header) ? readPatch(record) : null;
-    if (patch != null) {
+    byte[] patch = isPatch && followsPredecessor ? readPatch(record) : null;
+    if (patch != null && !ObjectDeltas.isDelta(header)) {
       return new CopiedVersion.Patched(oid, header.tid(), patch);
+    }
+    if (patch != null && DeltaCodec.isLogged(patch)) {
+      return new CopiedVersion.LoggedDelta(oid, header.tid(), patch);
     }
     byte[] envelope = reader.readEnvelope(record.address(), header);
     if (envelope == null) {

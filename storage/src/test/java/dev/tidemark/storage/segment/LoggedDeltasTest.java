@@ -109,23 +109,74 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
       applyDelta();
     }
     reopenStore();
-    List<CopiedVersion> versions = new ArrayList<>();
 
-    try (StoreSnapshot snapshot = store.openSnapshot(0, versionCount, Long.MAX_VALUE)) {
+    List<CopiedVersion> versions = readAllVersions();
+
+    assertThat(blockingReadCount).isBetween(versionCount, 8 * versionCount);
+    assertThat(versions).hasSize(versionCount);
+    importVersions(versions);
+    assertEveryVersionMatches();
+  }
+
+  /** A source whose chains were not in memory has fewer whole records. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyTransfersAndStoresNoMoreThanItsSourceHas(boolean wereChainsResident) {
+    resident = wereChainsResident;
+    while (store.getLastTid() < 3000) {
+      byte[] change = new byte[DATA_BYTES / 20];
+      random.nextBytes(change);
+      System.arraycopy(change, 0, data, random.nextInt(DATA_BYTES - change.length), change.length);
+      applyDelta();
+      if (store.getLastTid() % 30 == 0) {
+        reopenStore();
+      }
+    }
+    store.sync();
+    long sourceBytes = store.getSizeBytes();
+
+    List<CopiedVersion> versions = readAllVersions();
+    importVersions(versions);
+
+    assertThat(versions.stream().mapToLong(CopiedVersion::getPayloadBytes).sum())
+        .as("transferred bytes")
+        .isLessThan(sourceBytes);
+    assertThat(store.getSizeBytes()).as("stored bytes").isLessThan(sourceBytes * 11 / 10);
+    assertEveryVersionMatches();
+  }
+
+  @Test
+  void aCopySendsNoDeltaOnADamagedBase() throws IOException {
+    applyDelta();
+    applyDelta();
+    reopenStore();
+    disk.damageBytes(
+        DIRECTORY.resolve(Segment.formatName(1)), RecordHeader.MAX_BYTES + 100, new byte[8]);
+
+    assertThat(readAllVersions()).hasSize(3).hasOnlyElementsOfType(CopiedVersion.Unreadable.class);
+  }
+
+  private List<CopiedVersion> readAllVersions() {
+    List<CopiedVersion> versions = new ArrayList<>();
+    try (StoreSnapshot snapshot = store.openSnapshot(0, store.getLastTid(), Long.MAX_VALUE)) {
       for (Cursor cursor = new Cursor(0, 0); cursor != null; ) {
         Chunk chunk = snapshot.readChunk(cursor, OID + 1, 0, 1 << 20);
         versions.addAll(chunk.versions());
         cursor = chunk.next();
       }
     }
+    return versions;
+  }
 
-    assertThat(blockingReadCount).isBetween(versionCount, 8 * versionCount);
-    assertThat(versions).hasSize(versionCount);
-    for (int tid = 1; tid <= versionCount; tid++) {
-      CopiedVersion.Whole version = (CopiedVersion.Whole) versions.get(tid - 1);
-      assertThat(version.tid()).isEqualTo(tid);
-      assertThat(Compression.expand(version.envelope())).isEqualTo(expand(model.load(OID, tid)));
-    }
+  /** Replaces the store with a new one, which imports {@code versions} twice. */
+  private void importVersions(List<CopiedVersion> versions) {
+    store.close();
+    resident = true;
+    openStore(Path.of("/copy"));
+    StoreImporter importer = store.createImporter(0, model.getLastTid());
+    importer.importVersions(versions);
+    importer.importVersions(versions);
+    store.sync();
   }
 
   @Test
@@ -286,10 +337,14 @@ final class LoggedDeltasTest extends RandomCommitsFixture {
   }
 
   private void openStore() {
+    openStore(DIRECTORY);
+  }
+
+  private void openStore(Path directory) {
     store =
         SegmentObjectStore.open(
             new StoreEnvironment(disk, () -> nowNanos, this::openCountingFile, false),
-            DIRECTORY,
+            directory,
             new SegmentSettings(0.2, 1 << 20, 64 << 10, 16 << 10, Duration.ZERO, MAX_CHAIN_AGE));
   }
 

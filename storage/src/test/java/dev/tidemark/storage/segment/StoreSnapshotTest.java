@@ -66,6 +66,7 @@ class StoreSnapshotTest extends RandomCommitsFixture {
       }
     }
     assertThat(sentVersions).hasAtLeastOneElementOfType(CopiedVersion.Patched.class);
+    assertThat(sentVersions).hasAtLeastOneElementOfType(CopiedVersion.LoggedDelta.class);
   }
 
   @Test
