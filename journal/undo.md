@@ -39,6 +39,27 @@ of 7 commits and reported success, in one of six attempts. In the others a selec
 | Always require `--since` once the log has expired | Exact, but that is every database older than a day |
 | **Require it unless the log shows a time without a selected commit before the first** | That time is an hour, or the batch's duration if longer. It misses only a batch that paused for longer |
 
+## Undo in parts
+
+The manual undoes a batch that exceeds one commit in parts, newest first. That failed whenever the parts shared an object or a key, as the commits of a job share its progress
+([bug 941](bugs/bug-941-undo-in-parts.md)): the newer part and its undo were both later writes.
+
+| Option | Result |
+|---|---|
+| Skip a job's progress objects | A partly undone job would resume after members that are reverted. An application's own progress record would still be refused |
+| Trust the `undoneTids` of the commit record | The transaction of an undo may write anything else, and ZODB's merges |
+| Compare values only | Removes an equal value that a later writer stored on purpose |
+| A mark for a pure undo in the record | A format change, and the undos that 0.4 has saved lack it |
+| **Both the record and the values** | No format change. A refusal reads the conflicting objects once more |
+
+A commit after the last undone one is *reversed* if it is an undo that is still in effect and names only such commits, or if such an undo names it. It is no conflict for an
+object or key that equals its state at the last undone commit, nor for a reference that nothing which it wrote still holds. Values are compared first, so the change log is read only
+for objects that are unchanged. An undo that only removed a reference matches no filter, so that case reads the whole log since the batch.
+
+**Limits.** A reversed commit *between* the selected ones is still a conflict. So is an object whose type the newer part changed, since its undo adds a former type to the header.
+If the transaction of an undo adds a reference of its own, and a third commit moves it to another object, the target can be deleted. The simulation's driver reports no
+unchanged state to the plan, so it checks the strict rule, and `UndoTest` checks this one.
+
 ## Results
 
 On three servers and 4 busy cores, `tidemark undo --label` took 2.8 to 4.8 s for 10,000 commits that each added five words, and 8.1 to 9.8 s to restore 10,000 erased

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -104,7 +105,7 @@ final class BulkUpdate<T> {
     this.collection = collection;
     this.jobName = TaskDirectory.checkName("jobName", jobName);
     this.function = Objects.requireNonNull(function, "function");
-    label = "job " + jobName;
+    label = createLabel(jobName);
     outcome =
         new JobOutcome(
             "updateAll", "Call it again with the same job name, " + jobName + ", to resume");
@@ -116,11 +117,29 @@ final class BulkUpdate<T> {
         TaskDirectory.findDirectory(transaction)
             .flatMap(tasks -> tasks.jobs().remove(transaction, createKey(collectionOid, jobName)));
     job.ifPresent(
-        reference -> {
-          transaction.get(reference).ranges().forEach(transaction::delete);
-          transaction.delete(reference);
-        });
+        reference -> deleteProgress(transaction.setLabel(createLabel(jobName)), reference));
     return job.isPresent();
+  }
+
+  /** Deletes every job of a collection. */
+  static void deleteJobs(ObjectTransaction transaction, long collectionOid) {
+    TaskDirectory tasks = TaskDirectory.findDirectory(transaction).orElse(null);
+    if (tasks == null) {
+      return;
+    }
+    String prefix = createKey(collectionOid, "");
+    for (Map.Entry<String, Ref<Job>> job :
+        tasks.jobs().select(transaction).atLeast(prefix).stream()
+            .takeWhile(entry -> entry.getKey().startsWith(prefix))
+            .toList()) {
+      tasks.jobs().remove(transaction, job.getKey());
+      deleteProgress(transaction, job.getValue());
+    }
+  }
+
+  private static void deleteProgress(ObjectTransaction transaction, Ref<Job> reference) {
+    transaction.get(reference).ranges().forEach(transaction::delete);
+    transaction.delete(reference);
   }
 
   /** Returns the number of members that all calls have changed, or 0 if the job was finished. */
@@ -364,6 +383,11 @@ final class BulkUpdate<T> {
         .find(reference)
         .orElseThrow(
             () -> new CancellationException("The job %s was deleted as it ran".formatted(jobName)));
+  }
+
+  /** Every commit of a job's progress has this label, so that the job's undo includes it. */
+  private static String createLabel(String jobName) {
+    return "job " + jobName;
   }
 
   private static String createKey(long collectionOid, String jobName) {

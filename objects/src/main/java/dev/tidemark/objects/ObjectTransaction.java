@@ -20,9 +20,11 @@ import dev.tidemark.objects.value.Decoded;
 import dev.tidemark.objects.value.ObjectHeader;
 import dev.tidemark.objects.value.RetainedFields;
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.protocol.ObjectDescription;
 import dev.tidemark.protocol.ObjectKind;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -157,7 +159,8 @@ public final class ObjectTransaction extends ObjectSnapshot {
   /**
    * Deletes an object and its index entries, but neither the objects that it refers to nor other
    * references to it. It loads the object, to find its indexes. A damaged object can be deleted
-   * too. Deleting the root of a collection makes its members ordinary objects.
+   * too. Deleting the root of a collection makes its members ordinary objects, and deletes its
+   * jobs.
    */
   public ObjectTransaction delete(Ref<?> reference) {
     try (var _ = enterCall()) {
@@ -175,9 +178,13 @@ public final class ObjectTransaction extends ObjectSnapshot {
             oid,
             Objects.requireNonNullElse(
                 findWriterOfDamaged(oid, refusal), ObjectWriter.UNPROTECTING));
+        unregisterCollection(oid);
         return this;
       }
       deleteVersion(previous, cached);
+      if (ObjectHeader.isCollection(previous)) {
+        unregisterCollection(oid);
+      }
       return this;
     }
   }
@@ -283,9 +290,17 @@ public final class ObjectTransaction extends ObjectSnapshot {
   public ObjectTransaction removeRoot(String name) {
     try (var _ = enterCall()) {
       Map<String, Ref<?>> roots = new TreeMap<>(getRoots());
+      Set<Ref<?>> collections = getCollections();
+      // Release 0.4 left deleted collections in the list.
+      List<Long> deletedOids =
+          transaction.describeObjects(collections.stream().mapToLong(Ref::oid).toArray()).stream()
+              .filter(object -> !object.exists() && !transaction.exists(object.oid()))
+              .map(ObjectDescription::oid)
+              .toList();
       if (roots.remove(name) != null) {
-        storeRoots(new Roots(roots, getCollections()));
+        storeRoots(new Roots(roots, collections));
       }
+      deletedOids.forEach(this::unregisterCollection);
       return this;
     }
   }
@@ -400,6 +415,15 @@ public final class ObjectTransaction extends ObjectSnapshot {
     Set<Ref<?>> collections = new LinkedHashSet<>(getCollections());
     collections.add(definitions);
     storeRoots(new Roots(getRoots(), collections));
+  }
+
+  /** Removes the deleted {@code oid} from the collections of object 0, with its jobs. */
+  private void unregisterCollection(long oid) {
+    Set<Ref<?>> collections = new LinkedHashSet<>(getCollections());
+    if (collections.remove(new Ref<>(oid))) {
+      storeRoots(new Roots(getRoots(), collections));
+      BulkUpdate.deleteJobs(this, oid);
+    }
   }
 
   /** Runs a multi-object change, and makes the commit fail if the change throws. */

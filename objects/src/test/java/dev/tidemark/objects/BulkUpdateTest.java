@@ -12,6 +12,7 @@ import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.testing.StartsProcesses;
 import java.io.BufferedReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,6 +23,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code updateAll} and {@code deleteAll}. */
 class BulkUpdateTest {
@@ -244,17 +247,86 @@ class BulkUpdateTest {
     long startTid = database.getClient().getLastTid();
     items.updateAll("increment", Item::increment);
 
-    database.undoCommits(
-        database
-            .getClient()
-            .getHistory()
-            .listCommits(startTid, database.getClient().getLastTid(), CommitFilter.ALL)
-            .filter(commit -> commit.details().label().equals("job increment"))
-            .mapToLong(CommitSummary::getTid)
-            .toArray());
+    database.undoCommits(listJobTids(startTid));
     assertUpdateCount(0);
     items.updateAll("increment", Item::increment);
     assertUpdateCount(1);
+  }
+
+  @Test
+  void undoingItsLabelRevertsADeletedJob() {
+    insertItems();
+    long startTid = database.getClient().getLastTid();
+    items.updateAll("increment", Item::increment);
+    items.deleteJob("increment");
+
+    database.undoCommits(listJobTids(startTid));
+    assertUpdateCount(0);
+    assertThat(items.deleteJob("increment")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 7})
+  void jobIsUndoneInPartsAndResumesAfterAnyPart(int partSize) {
+    insertItems();
+    long startTid = database.getClient().getLastTid();
+    items.updateAll("increment", Item::increment);
+    long[] tids = listJobTids(startTid);
+    undoInParts(Arrays.copyOfRange(tids, tids.length / 2, tids.length), partSize);
+    long undoTid = database.getClient().getLastTid();
+    items.updateAll("increment", Item::increment);
+    assertUpdateCount(1);
+
+    items.deleteJob("increment");
+    undoInParts(listJobTids(undoTid), partSize);
+    undoInParts(Arrays.copyOf(tids, tids.length / 2), partSize);
+    assertUpdateCount(0);
+    assertThat(items.deleteJob("increment")).isFalse();
+  }
+
+  private void undoInParts(long[] tids, int partSize) {
+    for (int end = tids.length; end > 0; end -= partSize) {
+      database.undoCommits(Arrays.copyOfRange(tids, Math.max(0, end - partSize), end));
+    }
+  }
+
+  private long[] listJobTids(long afterTid) {
+    return database
+        .getClient()
+        .getHistory()
+        .listCommits(afterTid, database.getClient().getLastTid(), CommitFilter.ALL)
+        .filter(commit -> commit.details().label().equals("job increment"))
+        .mapToLong(CommitSummary::getTid)
+        .toArray();
+  }
+
+  @Test
+  void deletionOfACollectionRemovesItAndItsJobsFromTheRoots() {
+    IndexedCollection<Item> deleted = database.openCollection(name + "-deleted", Item.class);
+    deleted.updateAll("increment", Item::increment);
+    items.updateAll("increment", Item::increment);
+
+    database.run(tx -> tx.delete(deleted.definitions));
+
+    assertThat(database.read(ObjectSnapshot::getCollections))
+        .contains(items.definitions)
+        .doesNotContain(deleted.definitions);
+    assertThat(deleted.deleteJob("increment")).isFalse();
+    assertThat(items.deleteJob("increment")).isTrue();
+  }
+
+  @Test
+  void removeRootRemovesACollectionThatAnEarlierReleaseDeleted() {
+    IndexedCollection<Item> deleted = database.openCollection(name + "-deleted", Item.class);
+    deleted.updateAll("increment", Item::increment);
+    database.execute(tx -> tx.deleteAt(deleted.definitions.oid(), ObjectWriter.UNPROTECTING));
+
+    database.run(tx -> tx.removeRoot("absent"));
+
+    assertThat(database.read(ObjectSnapshot::getCollections))
+        .contains(items.definitions)
+        .doesNotContain(deleted.definitions);
+    assertThat(deleted.deleteJob("increment")).isFalse();
   }
 
   @Test

@@ -123,6 +123,88 @@ final class UndoTest {
         .containsExactly("0", "0", "kept");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoesInPartsABatchWhoseCommitsShareObjectsKeysAndReferences(boolean createsMap) {
+    Ref<Note> progress = createNote("0");
+    Ref<Note> holder = createNote("unlinked");
+    PersistentSortedMap<Integer, String> map = createMap(Map.of(1, "0"));
+    List<Long> tids = new ArrayList<>();
+    if (createsMap) {
+      tids.add(database.getClient().getLastTid());
+    }
+    Ref<Note> category = createNote("category");
+    tids.add(database.getClient().getLastTid());
+    for (String text : List.of("1", "2", "3")) {
+      tids.add(commit(tx -> map.put(tx.set(progress, new Note(text)), 1, text)));
+    }
+    tids.add(commit(tx -> map.clear(tx).put(tx, 2, "cleared")));
+    // Its undo writes nothing that an earlier commit wrote.
+    tids.add(commit(tx -> tx.set(holder, new Note("linked", List.of(category)))));
+
+    tids.reversed().forEach(database::undoCommits);
+
+    assertThat(findText(database, progress)).hasValue("0");
+    assertThat(findText(database, holder)).hasValue("unlinked");
+    assertThat(findText(database, category)).isEmpty();
+    if (createsMap) {
+      assertThatThrownBy(() -> readMap(map)).isInstanceOf(ObjectNotFoundException.class);
+    } else {
+      assertThat(readMap(map)).isEqualTo(Map.of(1, "0"));
+    }
+  }
+
+  @Test
+  void refusesAWriteWhoseUndoWasUndoneAndASecondUndoOfOneCommit() {
+    Ref<Note> note = createNote("same");
+    long firstTid = commit(tx -> tx.set(note, new Note("same")));
+    long secondTid = commit(tx -> tx.set(note, new Note("same")));
+    long redoTid = database.undoCommits(database.undoCommits(secondTid));
+    assertRefused("wrote the same", List.of(note), firstTid);
+
+    database.undoCommits(redoTid);
+    database.undoCommits(firstTid);
+    assertRefused("wrote the same", List.of(note), firstTid);
+  }
+
+  @Test
+  void refusesWhatTheTransactionOfALaterUndoWroteBesides() {
+    Ref<Note> note = createNote("0");
+    PersistentSortedMap<Integer, String> map = createMap(Map.of());
+    long firstTid = commit(tx -> map.put(tx.set(note, new Note("1")), 1, "1"));
+    long secondTid = commit(tx -> map.put(tx.set(note, new Note("2")), 1, "2"));
+    commit(
+        tx -> {
+          tx.undoCommits(secondTid);
+          map.put(tx.set(note, new Note("kept")), 1, "kept");
+        });
+
+    assertRefused("wrote the same", List.of(note, new Ref<>(map.handle.rootOid())), firstTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReferenceThatTheTransactionOfALaterUndoAdded(boolean isInMap) {
+    PersistentSortedMap<Integer, Note> map =
+        database.run(tx -> PersistentSortedMap.create(tx, Integer.class, Note.class));
+    Ref<Note> source = createNote("source");
+    Ref<Note> target = createNote("target");
+    long creationTid = database.getClient().getLastTid();
+    Note link = new Note("linked", List.of(target));
+    long editTid = commit(tx -> tx.set(source, new Note("edited")));
+    commit(
+        tx -> {
+          tx.undoCommits(editTid);
+          if (isInMap) {
+            map.put(tx, 1, link);
+          } else {
+            tx.set(source, link);
+          }
+        });
+
+    assertRefused("added references", List.of(target), creationTid);
+  }
+
   @Test
   void neverLeavesOrRestoresAReferenceToADeletedObject() {
     Ref<Note> source = createNote("source");

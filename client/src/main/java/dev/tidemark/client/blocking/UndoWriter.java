@@ -24,20 +24,24 @@ import dev.tidemark.protocol.ZodbRecords;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Does the reads and the writes of an {@link UndoPlan}, for one transaction. */
 final class UndoWriter {
-  private static final int BATCH_SIZE = 1024;
+  static final int BATCH_SIZE = 1024;
   private static final long MAX_BATCH_BYTES = 16 << 20;
   private static final long[] NO_OIDS = {};
 
@@ -66,6 +70,7 @@ final class UndoWriter {
       runScan(plan, plan.createInterleavedScan());
       plan.groupObjectsByRestoreTid().forEach((tid, oids) -> restoreObjects(plan, tid, oids));
       runScan(plan, plan.createLaterScan(transaction.getSnapshotTid()));
+      checkReversals(plan);
       plan.checkNoConflict();
       plan.getMaps().forEach(this::restoreMap);
     } catch (SnapshotTooOldException e) {
@@ -91,6 +96,34 @@ final class UndoWriter {
         .forEach(plan::addOtherCommit);
   }
 
+  private void checkReversals(UndoPlan plan) {
+    long[] linkTids = plan.listLaterLinkTids();
+    if (linkTids.length == 0 && plan.listReversedMaps().isEmpty()) {
+      return;
+    }
+    try (ReadTransaction batchEnd = beginPastRead(plan.getLastTid());
+        ReadTransaction present = beginPastRead(transaction.getSnapshotTid())) {
+      ReversalCheck check = new ReversalCheck(plan, batchEnd, present);
+      check.checkMaps();
+      check.checkReferences(new NamedCommits(reader, linkTids));
+    }
+    UndoPlan.Scan scan = plan.createUndoScan(transaction.getSnapshotTid());
+    reader.streamForward(scan.afterTid(), scan.maxTid(), scan.filter()).forEach(plan::addLaterUndo);
+  }
+
+  /** Loads {@code oids} in batches of bounded size. */
+  static void visitVersions(
+      ReadTransaction snapshot, long[] oids, Consumer<ObjectVersion> visitor) {
+    for (int start = 0; start < oids.length; ) {
+      List<ObjectVersion> versions =
+          snapshot.loadVersionPrefix(
+              MAX_BATCH_BYTES,
+              Arrays.copyOfRange(oids, start, Math.min(oids.length, start + BATCH_SIZE)));
+      versions.forEach(visitor);
+      start += versions.size();
+    }
+  }
+
   private void restoreObjects(UndoPlan plan, long restoreTid, LongList oids) {
     try (ReadTransaction past = beginPastRead(restoreTid)) {
       for (int start = 0; start < oids.size(); ) {
@@ -100,17 +133,64 @@ final class UndoWriter {
         List<ObjectVersion> currents =
             transaction.loadVersionPrefix(
                 MAX_BATCH_BYTES, Arrays.copyOf(batchOids, targets.size()));
+        Long2LongMap equalTidsByOid = findUnchangedObjects(plan, currents);
         for (int index = 0; index < currents.size(); index++) {
-          restoreObject(plan, currents.get(index), targets.get(index));
+          ObjectVersion current = currents.get(index);
+          long currentTid = equalTidsByOid.getOrDefault(current.oid(), current.startTid());
+          restoreObject(plan, current, currentTid, targets.get(index));
         }
         start += currents.size();
       }
     }
   }
 
-  private void restoreObject(UndoPlan plan, ObjectVersion current, ObjectVersion previous) {
+  /**
+   * Finds those of {@code currents} that a later commit wrote, but that equal the version at the
+   * last undone commit, and returns the start of that version for each.
+   */
+  private Long2LongMap findUnchangedObjects(UndoPlan plan, List<ObjectVersion> currents) {
+    Map<Long, ObjectVersion> laterVersionsByOid =
+        currents.stream()
+            .filter(current -> current.startTid() > plan.getLastTid())
+            .collect(Collectors.toMap(ObjectVersion::oid, current -> current));
+    Long2LongMap equalTidsByOid = new Long2LongOpenHashMap();
+    if (laterVersionsByOid.isEmpty()) {
+      return equalTidsByOid;
+    }
+    try (ReadTransaction batchEnd = beginPastRead(plan.getLastTid())) {
+      visitVersions(
+          batchEnd,
+          laterVersionsByOid.keySet().stream().mapToLong(Long::longValue).toArray(),
+          expected -> {
+            ObjectVersion current = Objects.requireNonNull(laterVersionsByOid.get(expected.oid()));
+            if (haveEqualState(current, expected)) {
+              plan.addUnchangedObject(current.oid(), current.startTid());
+              equalTidsByOid.put(current.oid(), expected.startTid());
+            }
+          });
+    }
+    return equalTidsByOid;
+  }
+
+  private boolean haveEqualState(ObjectVersion first, ObjectVersion second) {
+    return first.kind() == second.kind()
+        && Arrays.equals(first.referencedOids(), second.referencedOids())
+        && Arrays.equals(clearZodbSerial(first.data()), clearZodbSerial(second.data()));
+  }
+
+  /** ZODB's iterator and blobs rely on a serial that rises with each revision. */
+  private byte @Nullable [] clearZodbSerial(byte @Nullable [] data) {
+    return data != null
+            && ZodbRecords.hasHeader(ByteBuffer.wrap(data))
+            && transaction.exists(Limits.CLIENT_STATE_OID)
+        ? ZodbRecords.clearSerial(data)
+        : data;
+  }
+
+  private void restoreObject(
+      UndoPlan plan, ObjectVersion current, long currentTid, ObjectVersion previous) {
     long oid = current.oid();
-    if (!plan.addObject(oid, current.startTid(), current.exists() && !previous.exists())) {
+    if (!plan.addObject(oid, currentTid, current.exists() && !previous.exists())) {
       return;
     }
     if (isAlreadyRestored(current, previous)) {
@@ -130,13 +210,7 @@ final class UndoWriter {
             ? restorer.adaptTarget(loadLastExisting(current, previous), previous)
             : previous;
     references.addChange(current.referencedOids(), target.referencedOids());
-    byte[] data = target.data();
-    // ZODB's iterator and blobs rely on a serial that rises with each revision.
-    if (data != null
-        && ZodbRecords.hasHeader(ByteBuffer.wrap(data))
-        && transaction.exists(Limits.CLIENT_STATE_OID)) {
-      data = ZodbRecords.clearSerial(data);
-    }
+    byte[] data = clearZodbSerial(target.data());
     if (current.kind().isProtected() || target.kind().isProtected()) {
       hasProtectedObject = true;
       restorer.restoreObject(current, target);

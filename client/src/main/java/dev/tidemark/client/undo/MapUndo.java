@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -56,6 +57,7 @@ public final class MapUndo {
     BigInteger addedAmount = BigInteger.ZERO;
 
     boolean hasOtherAdditions;
+    boolean hasConflictingWrite;
 
     KeyState(long firstTid) {
       this.firstTid = firstTid;
@@ -72,6 +74,7 @@ public final class MapUndo {
 
   private boolean created;
   private long firstOtherTid = NEVER;
+  private boolean hasWriteOfEveryKey;
 
   /** {@code initialTid} precedes every undone commit. */
   MapUndo(WrittenMap first, long firstTid, long initialTid) {
@@ -118,6 +121,20 @@ public final class MapUndo {
     return created ? List.of() : keys;
   }
 
+  /** Returns the keys of {@link #listKeys} whose write by another commit prevents the undo. */
+  public List<byte[]> listOverwrittenKeys() {
+    return statesByKey.entrySet().stream()
+        .filter(entry -> hasWriteOfEveryKey || entry.getValue().hasConflictingWrite)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns whether {@code key} gets an earlier entry, or none. */
+  boolean restoresKey(byte[] key) {
+    KeyState state = statesByKey.get(key);
+    return wholeTid != NEVER || (state != null && state.overwriteTid != NEVER);
+  }
+
   /** Adds an undone write. TIDs ascend from call to call. */
   void addUndoneWrite(long tid, WrittenMap write) {
     if (wholeTid != NEVER) {
@@ -145,18 +162,22 @@ public final class MapUndo {
   boolean addOtherWrite(long tid, @Nullable WrittenMap write) {
     firstOtherTid = Math.min(firstOtherTid, tid);
     if (tid > wholeTid || write == null || write.scope() != Scope.KEYS) {
+      hasWriteOfEveryKey |= tid > firstTid;
       return tid > firstTid;
     }
+    boolean conflicts = false;
     for (WrittenKey key : write.keys()) {
       KeyState state = statesByKey.get(key.key());
       if (state == null) {
         continue;
       }
       if (tid > (key.addedAmount() == null ? state.firstTid : state.overwriteTid)) {
-        return true;
+        state.hasConflictingWrite = true;
+        conflicts = true;
+      } else {
+        state.hasOtherAdditions |= tid > state.firstTid;
       }
-      state.hasOtherAdditions |= tid > state.firstTid;
     }
-    return false;
+    return conflicts;
   }
 }

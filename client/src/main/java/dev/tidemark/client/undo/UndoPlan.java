@@ -10,6 +10,8 @@ import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -32,8 +35,13 @@ import java.util.stream.LongStream;
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createInterleavedScan}.
  *   <li>{@link #addObject} takes the current and the restored state of each object.
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createLaterScan}.
+ *   <li>{@link #addUnchangedMap} and {@link #addUnreferencedObject} take what the data shows.
+ *   <li>{@link #addLaterUndo} takes the commits of {@link #createUndoScan}.
  *   <li>{@link #checkNoConflict}. The vote covers the commits after the snapshot.
  * </ol>
+ *
+ * <p>{@link ReversedCommits} after the last undone commit prevent nothing, where the caller reports
+ * that they have left no change. So a batch whose commits share an object can be undone in parts.
  */
 public final class UndoPlan {
   /** The commits in {@code (afterTid, maxTid]} that {@code filter} selects. */
@@ -53,9 +61,25 @@ public final class UndoPlan {
   private final LongSortedSet changedOids = new LongRBTreeSet();
   private long conflictTid;
 
+  private final ReversedCommits reversedCommits;
+
+  /** The conflicting commits after the last undone one, by object or root of a map. */
+  private final Long2ObjectMap<LongList> laterWriteTidsByOid = new Long2ObjectOpenHashMap<>();
+
+  /**
+   * The commits after the last undone one that added a reference to one of {@link #deletedOids}.
+   */
+  private final Long2ObjectMap<LongList> laterLinkTidsByOid = new Long2ObjectOpenHashMap<>();
+
+  /** The objects and maps that later commits wrote, and left as the undone ones had. */
+  private final LongSet unchangedOids = new LongOpenHashSet();
+
+  private final LongSet unreferencedOids = new LongOpenHashSet();
+
   /** Takes one or more {@code undoneCommits} in ascending order, and retains none. */
   public UndoPlan(Iterator<LoggedCommit> undoneCommits) {
     undoneCommits.forEachRemaining(this::addUndoneCommit);
+    reversedCommits = new ReversedCommits(getLastTid());
   }
 
   private void addUndoneCommit(LoggedCommit commit) {
@@ -99,6 +123,19 @@ public final class UndoPlan {
     return undoneTids.firstLong() - 1;
   }
 
+  public long getLastTid() {
+    return undoneTids.lastLong();
+  }
+
+  public boolean restoresObject(long oid) {
+    return firstTidsByOid.containsKey(oid);
+  }
+
+  public boolean restoresKey(long rootOid, byte[] key) {
+    MapUndo map = mapsByRootOid.get(rootOid);
+    return map != null && map.restoresKey(key);
+  }
+
   /** Returns whether {@code tid} is an undone commit of a garbage collection. */
   public boolean isSweep(long tid) {
     return sweepTids.contains(tid);
@@ -122,9 +159,12 @@ public final class UndoPlan {
     return createScan(undoneTids.firstLong(), undoneTids.lastLong(), listOids());
   }
 
-  /** An object's own TID shows a later write, so only keys and references need the log. */
+  /** An object's own TID shows a later write, so an object that has changed needs no log. */
   public Scan createLaterScan(long snapshotTid) {
-    long[] oids = streamWithMaps(deletedOids).toArray();
+    long[] oids =
+        LongStream.concat(streamWithMaps(deletedOids), unchangedOids.longStream())
+            .distinct()
+            .toArray();
     return createScan(
         undoneTids.lastLong(), oids.length == 0 ? undoneTids.lastLong() : snapshotTid, oids);
   }
@@ -135,19 +175,23 @@ public final class UndoPlan {
     if (undoneTids.contains(tid)) {
       return;
     }
+    if (tid > getLastTid()) {
+      addLaterUndo(commit);
+    }
     WriteSet writeSet = WriteSet.decode(commit, mapsByRootOid::containsKey);
     for (long oid : writeSet.objectOids()) {
       MapUndo map = mapsByRootOid.get(oid);
-      if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)
-          || (map != null && map.addOtherWrite(tid, null))) {
+      if (map != null && map.addOtherWrite(tid, null)) {
         addConflict(oid, tid);
+      } else if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)) {
+        addOtherWrite(oid, tid, unchangedOids.contains(oid));
       } else if (firstTidsByOid.containsKey(oid)) {
         previouslyWrittenOids.add(oid);
       }
     }
     for (WrittenMap write : writeSet.maps()) {
       if (Objects.requireNonNull(mapsByRootOid.get(write.rootOid())).addOtherWrite(tid, write)) {
-        addConflict(write.rootOid(), tid);
+        addOtherWrite(write.rootOid(), tid, /* mayBeReversed= */ tid > getLastTid());
       }
     }
     // The undo itself removes the entries of the members that it deletes or changes.
@@ -155,7 +199,11 @@ public final class UndoPlan {
       return;
     }
     for (long oid : commit.record().getAddedReferences()) {
-      if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)
+      if (tid > getLastTid()) {
+        if (deletedOids.contains(oid)) {
+          laterLinkTidsByOid.computeIfAbsent(oid, _ -> new LongArrayList()).add(tid);
+        }
+      } else if (tid > firstTidsByOid.getOrDefault(oid, Long.MAX_VALUE)
           || mapsByRootOid.containsKey(oid)) {
         referencedOids.add(oid);
       }
@@ -176,7 +224,8 @@ public final class UndoPlan {
   /**
    * Takes an object's state, and returns whether the undo may write it.
    *
-   * @param currentTid the start of its version in the snapshot
+   * @param currentTid the start of its version in the snapshot, or at {@link #getLastTid} after
+   *     {@link #addUnchangedObject}
    * @param isDeleted whether it exists there, but not at its restore TID
    */
   public boolean addObject(long oid, long currentTid, boolean isDeleted) {
@@ -189,19 +238,95 @@ public final class UndoPlan {
     return !changedOids.contains(oid);
   }
 
+  /** Takes an object whose version of the later {@code currentTid} equals that at the last TID. */
+  public void addUnchangedObject(long oid, long currentTid) {
+    unchangedOids.add(oid);
+    addOtherWrite(oid, currentTid, /* mayBeReversed= */ true);
+  }
+
+  /** Returns the maps whose conflicting writes are all of reversed commits. */
+  public List<MapUndo> listReversedMaps() {
+    return getMaps().stream()
+        .filter(
+            map -> {
+              LongList tids = laterWriteTidsByOid.get(map.getHandle().rootOid());
+              return tids != null && reversedCommits.containsAll(tids);
+            })
+        .toList();
+  }
+
+  /** Takes a map whose overwritten entries are those at {@link #getLastTid} again. */
+  public void addUnchangedMap(MapUndo map) {
+    unchangedOids.add(map.getHandle().rootOid());
+  }
+
+  /** Returns the objects that the undo deletes, to which later commits added references. */
+  public long[] listLaterLinkedOids() {
+    return laterLinkTidsByOid.keySet().toLongArray();
+  }
+
+  /** Returns those commits, in ascending order. */
+  public long[] listLaterLinkTids() {
+    return laterLinkTidsByOid.values().stream()
+        .flatMapToLong(LongList::longStream)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /** Takes an object to which nothing that those commits wrote refers after the undo. */
+  public void addUnreferencedObject(long oid) {
+    unreferencedOids.add(oid);
+  }
+
+  /** No filter selects an undo that only removes a reference, so this scan reads every commit. */
+  public Scan createUndoScan(long snapshotTid) {
+    boolean isNeeded = unreferencedOids.longStream().anyMatch(this::hasLaterLink);
+    return new Scan(getLastTid(), isNeeded ? snapshotTid : getLastTid(), CommitFilter.ALL);
+  }
+
+  /** Takes a commit after {@link #getLastTid}, and ignores it unless it is an undo. */
+  public void addLaterUndo(LoggedCommit commit) {
+    reversedCommits.addCommit(commit);
+  }
+
   /** Throws an {@link UndoRefusedException} if another commit prevents the undo. */
   public void checkNoConflict() {
+    for (Long2ObjectMap.Entry<LongList> entry : laterWriteTidsByOid.long2ObjectEntrySet()) {
+      long oid = entry.getLongKey();
+      LongList tids = entry.getValue();
+      if (!unchangedOids.contains(oid) || !reversedCommits.containsAll(tids)) {
+        addConflict(oid, tids.getLong(tids.size() - 1));
+      }
+    }
     if (!changedOids.isEmpty()) {
       throw new UndoRefusedException(
           "later commits, such as TID %s, wrote the same objects or keys. Undo those too"
               .formatted(conflictTid),
           changedOids.toLongArray());
     }
-    long[] linkedOids = deletedOids.longStream().filter(referencedOids::contains).toArray();
+    long[] linkedOids =
+        deletedOids
+            .longStream()
+            .filter(oid -> referencedOids.contains(oid) || hasLaterLink(oid))
+            .toArray();
     if (linkedOids.length > 0) {
       throw new UndoRefusedException(
           "later commits added references to objects that the undo would delete. Undo those too",
           linkedOids);
+    }
+  }
+
+  private boolean hasLaterLink(long oid) {
+    LongList tids = laterLinkTidsByOid.get(oid);
+    return tids != null && !(unreferencedOids.contains(oid) && reversedCommits.containsAll(tids));
+  }
+
+  private void addOtherWrite(long oid, long tid, boolean mayBeReversed) {
+    if (mayBeReversed) {
+      laterWriteTidsByOid.computeIfAbsent(oid, _ -> new LongArrayList()).add(tid);
+    } else {
+      addConflict(oid, tid);
     }
   }
 
