@@ -1,4 +1,4 @@
-# Bug 73: one mistaken map handle does permanent damage (open for exports of 0.1 and 0.2)
+# Bug 73: one mistaken map handle does permanent damage
 
 **Found by** an independent model-written test of commits.
 
@@ -40,10 +40,15 @@ not delete it.
 Only `checkStructure` called it invalid, because it applied its own handle's size. It now applies the format's limit, as the handover does, unless the root states one.
 Test: `MapHandoverTest.rootWithoutANodeSizeStaysValidAfterAWriteThroughALargerHandle`.
 
-**What remains** is the kind after an import of an export of 0.1 or 0.2. A cached and an uncached map have the same bytes there, and the first write through an uncached handle must be saved for one and
+**What remained in 0.4** was the kind after an import of an export of 0.1 or 0.2. A cached and an uncached map have the same bytes there, and the first write through an uncached handle must be saved for one and
 refused for the other. Letting a later write change the kind would not converge with two handles, and clients would keep cached nodes that are no longer invalidated. The result is a refusal that names the stored kind, and no entry is lost.
+
+**Fix in 0.5.** The proof assumes that one of the two handles must be refused. Neither must: reads work through both, because the stored kind decides what a client caches. So a
+root that states no size accepts both kinds, as it accepts any size, and the primary logs the write with the stored kind (`MapFootprint.toLoggedWrite`). The kind never changes, servers
+of 0.4 apply such an entry, and a map that is already locked works again. A wrong first handle now costs only speed. The commit path gains one lookup of the root's kind in
+memory for each cached map. An operator's command to repeat the handover was rejected, since it would have to invalidate every node beside running writers.
 
 **Tests.** `MapHandoverTest.nodesOfALargerHandleAreTakenOver` and `removalOfAStoredKeyAboveTheHandlesLimitIsNotIgnored`;
 `UncachedMapOperationsTest.importedMapKeepsItsKindAfterAWriteThroughAWrongHandle`. For the size,
-`CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused` and `MapHandoverTest.copiedRootKeepsItsNodeSize`. Expected failure:
-`MapHandoverTest.rootWithoutAnExportedKindSurvivesAWrongHandle`.
+`CommitAdmissionTest.handleWithAnotherNodeSizeIsRefused` and `MapHandoverTest.copiedRootKeepsItsNodeSize`. For the kind,
+`MapHandoverTest.rootWithoutAnExportedKindSurvivesAWrongHandle` and `rootWithoutAnExportedKindServesBothHandles`.

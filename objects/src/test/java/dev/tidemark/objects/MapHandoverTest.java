@@ -12,7 +12,6 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.objects.value.EntryValueCodec;
 import dev.tidemark.objects.value.KeyCodec;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.NodeStore;
@@ -24,6 +23,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maps whose nodes are plain objects, as version 0.1 and an import write them. */
 class MapHandoverTest {
@@ -140,7 +141,6 @@ class MapHandoverTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 73, message = "has uncached=true, but its handle has uncached=false")
   void rootWithoutAnExportedKindSurvivesAWrongHandle() {
     try (Transaction tx = client.begin()) {
       tx.openMap(new MapHandle(rootOid, NODE_BYTES, true), NodeCache.NONE).remove(new byte[1]);
@@ -149,6 +149,29 @@ class MapHandoverTest {
       // A refusal of the wrong handle is correct too.
     }
     assertThat(database.<Boolean>run(tx -> set.add(tx, 1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rootWithoutAnExportedKindServesBothHandles(boolean isFirstUncached) {
+    TidemarkClient otherClient = SERVER.openDatabase().getClient();
+    for (int round = 0; round < 6; round++) {
+      boolean uncached = isFirstUncached == (round % 2 == 0);
+      try (Transaction tx = client.beginLatest()) {
+        MapWriter map = tx.openMap(new MapHandle(rootOid, NODE_BYTES, uncached), NodeCache.NONE);
+        for (int key = round; key < 600; key += 6) {
+          assertThat(map.findEntry(KEYS.encode(key).data())).isNull();
+          map.put(TreeEntry.ofKey(KEYS.encode(key).data()));
+        }
+        tx.commit();
+      }
+      try (ObjectSnapshot snapshot = ObjectDatabase.open(otherClient).beginLatest()) {
+        assertThat(set.select(snapshot).countEntries()).isEqualTo(100L * (round + 1));
+        assertThat(set.checkStructure(snapshot).entryCount()).isEqualTo(100L * (round + 1));
+        assertThat(snapshot.unwrap().describeObjects(rootOid, loadNode(rootOid).getChildOid(0)))
+            .allMatch(node -> node.kind().isUncached() == isFirstUncached);
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.server.commit.lock;
 
+import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.protocol.Compression;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.ObjectKind;
@@ -11,6 +12,7 @@ import dev.tidemark.tree.MapWrite;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.NodeSource;
 import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a vote writes and checks in one map.
  *
+ * @param uncached the kind of the stored tree, if the servers own it, and otherwise of the handle
+ * @param hasOtherKind whether the vote's handle has the other kind. Only a root that states no node
+ *     size accepts that, since the first handle after an import may have chosen its kind
  * @param isRunMap whether the map is known to be stored as sorted runs. After an import, a vote may
  *     be decoded before that is known
  * @param keyIds the {@linkplain KeyOperations#computeKeyId ID} of each operation's key; none if the
@@ -29,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  *     their members guard (M9)
  */
 public record MapFootprint(
-    long rootOid, boolean uncached, boolean isRunMap, MapWrite write, long[] keyIds) {
+    long rootOid,
+    boolean uncached,
+    boolean hasOtherKind,
+    boolean isRunMap,
+    MapWrite write,
+    long[] keyIds) {
   public static final String RUN_MAP_RESTRICTION =
       "a map of sorted runs is uncached, and takes neither additions nor entries with references";
 
@@ -44,22 +54,37 @@ public record MapFootprint(
     byte[] envelope = Compression.expand(Objects.requireNonNull(rootWrite.envelope()));
     MapWrite write = MapWrite.decodeChecked(Envelope.viewData(ByteBuffer.wrap(envelope)));
     long rootOid = rootWrite.oid();
-    boolean uncached = rootWrite.isUncachedMapWrite();
+    ObjectKind kind = write.action().isCreate() ? ObjectKind.PLAIN : currentKinds.apply(rootOid);
+    boolean isHandleUncached = rootWrite.isUncachedMapWrite();
+    boolean uncached =
+        (kind == ObjectKind.ROOT || kind == ObjectKind.UNCACHED_ROOT)
+            ? kind.isUncached()
+            : isHandleUncached;
     boolean isRunMap =
-        write.action().isCreate()
-            ? write.action() == MapWrite.Action.CREATE_RUN_MAP
-            : uncached && currentKinds.apply(rootOid) == ObjectKind.RUN_ROOT;
+        write.action() == MapWrite.Action.CREATE_RUN_MAP
+            || (uncached && kind == ObjectKind.RUN_ROOT);
     if (isRunMap && !(uncached && write.operations().fitsRunMap())) {
       throw new MalformedTreeException(RUN_MAP_RESTRICTION);
     }
     boolean isIndex =
         isRunMap && rootOid > 0 && currentKinds.apply(rootOid - 1) == ObjectKind.MAP_DESCRIPTOR;
     return new MapFootprint(
-        rootOid, uncached, isRunMap, write, isIndex ? new long[0] : computeKeyIds(rootOid, write));
+        rootOid,
+        uncached,
+        uncached != isHandleUncached,
+        isRunMap,
+        write,
+        isIndex ? new long[0] : computeKeyIds(rootOid, write));
   }
 
   public static MapFootprint createFromWrite(long rootOid, boolean uncached, MapWrite write) {
-    return new MapFootprint(rootOid, uncached, false, write, computeKeyIds(rootOid, write));
+    return new MapFootprint(
+        rootOid,
+        uncached,
+        /* hasOtherKind= */ false,
+        /* isRunMap= */ false,
+        write,
+        computeKeyIds(rootOid, write));
   }
 
   private static long[] computeKeyIds(long rootOid, MapWrite write) {
@@ -78,6 +103,7 @@ public record MapFootprint(
         : new MapFootprint(
             rootOid,
             map.uncached,
+            map.hasOtherKind,
             map.isRunMap,
             createFullRangeCheck(map.write.action(), map.write.operations()),
             map.keyIds);
@@ -113,11 +139,25 @@ public record MapFootprint(
     return write.checksKeyOf(other.write.operations());
   }
 
-  /** Returns whether it writes nothing, or the stored root accepts its {@code maxNodeBytes}. */
-  public boolean matchesNodeBytes(NodeSource nodes) {
-    return write.isReadOnly()
-        || write.action().isCreate()
-        || nodes.getNode(rootOid).acceptsNodeBytes(write.maxNodeBytes());
+  /** Returns whether it writes nothing, or the stored root accepts its handle. */
+  public boolean matchesHandle(NodeSource nodes) {
+    if (write.isReadOnly() || write.action().isCreate()) {
+      return true;
+    }
+    TreeNode root = nodes.getNode(rootOid);
+    return hasOtherKind
+        ? root.maxNodeBytes() == TreeNode.UNKNOWN_NODE_BYTES
+        : root.acceptsNodeBytes(write.maxNodeBytes());
+  }
+
+  /** Returns the vote's {@code rootWrite} with the stored kind, which apply gives to the nodes. */
+  public Write toLoggedWrite(Write rootWrite) {
+    if (!hasOtherKind) {
+      return rootWrite;
+    }
+    ObjectKind kind = uncached ? ObjectKind.UNCACHED_MAP_WRITE : ObjectKind.MAP_WRITE;
+    byte[] envelope = Envelope.encode(kind, write.encode(), AddedReferences.NONE, true);
+    return new Write(rootOid, rootWrite.readTid(), Compression.compress(envelope));
   }
 
   /** Returns whether {@code storedEntries} has the entries on which its operations are based. */

@@ -52,12 +52,13 @@ public record Footprint(
     int mapIndex = 0;
     LongArrayList deletedOids = new LongArrayList(0);
     for (Write write : vote.writes()) {
-      MapWrite mapWrite = write.isMapWrite() ? maps.get(mapIndex++).write() : null;
+      MapFootprint map = write.isMapWrite() ? maps.get(mapIndex++) : null;
+      MapWrite mapWrite = map == null ? null : map.write();
       if (mapWrite == null || mapWrite.action().isCreate()) {
         objectWrites.add(write);
       }
       if (mapWrite == null || !mapWrite.isReadOnly()) {
-        loggedWrites.add(write);
+        loggedWrites.add(map == null ? write : map.toLoggedWrite(write));
       }
       if (mapWrite == null
           ? write.envelope() == null

@@ -61,7 +61,7 @@ final class ResidentReads {
           continue;
         }
         if (!isOwnedRoot(store, map.rootOid(), publishedTid)
-            || !map.matchesNodeBytes(nodes)
+            || !map.matchesHandle(nodes)
             || !map.matchesReads(key -> nodes.findEntry(map.rootOid(), key))) {
           return false;
         }

@@ -35,6 +35,13 @@ sealed interface StoredMapValidation permits StoredTreeValidation, StoredRunVali
     return new Conflict(new long[] {map.rootOid()}, new long[] {tid}, cacheFault, tid);
   }
 
+  static Refused createKindRefusal(long rootOid, boolean isStoredUncached) {
+    return new Refused(
+        ErrorCode.INVALID_REQUEST,
+        "Map %s has uncached=%s, but its handle has uncached=%s"
+            .formatted(rootOid, isStoredUncached, !isStoredUncached));
+  }
+
   static Refused createNodeBytesRefusal(MapFootprint map, int storedNodeBytes) {
     return new Refused(
         ErrorCode.INVALID_REQUEST,

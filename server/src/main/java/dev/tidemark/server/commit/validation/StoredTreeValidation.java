@@ -97,8 +97,11 @@ final class StoredTreeValidation implements StoredMapValidation {
 
   @Override
   public @Nullable Refused findWrongNodeBytes() {
-    return map.matchesNodeBytes(nodes)
-        ? null
+    if (map.matchesHandle(nodes)) {
+      return null;
+    }
+    return map.hasOtherKind()
+        ? StoredMapValidation.createKindRefusal(map.rootOid(), map.uncached())
         : StoredMapValidation.createNodeBytesRefusal(
             map, nodes.getNode(map.rootOid()).maxNodeBytes());
   }

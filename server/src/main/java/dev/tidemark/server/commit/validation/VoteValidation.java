@@ -171,10 +171,7 @@ final class VoteValidation {
       return createProtectionRefusal(rootOid);
     }
     if (kind.isRoot() && kind.isUncached() != map.uncached()) {
-      return new Refused(
-          ErrorCode.INVALID_REQUEST,
-          "Map %s has uncached=%s, but its handle has uncached=%s"
-              .formatted(rootOid, kind.isUncached(), map.uncached()));
+      return StoredMapValidation.createKindRefusal(rootOid, kind.isUncached());
     }
     if (kind == ObjectKind.RUN_ROOT && !map.isRunMap() && !map.write().operations().fitsRunMap()) {
       return new Refused(

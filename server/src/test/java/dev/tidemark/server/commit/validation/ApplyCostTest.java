@@ -181,7 +181,7 @@ class ApplyCostTest {
               KeyOperations operations = createOperations(shape, random.nextInt(1, maxKeyCount));
               MapWrite write =
                   new MapWrite(action, shape.nodeBytes(), operations, List.of(), List.of());
-              return new MapFootprint(rootOid, true, shape.isRunMap(), write, new long[0]);
+              return new MapFootprint(rootOid, true, false, shape.isRunMap(), write, new long[0]);
             })
         .toList();
   }
