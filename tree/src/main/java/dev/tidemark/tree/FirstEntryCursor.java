@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FirstEntryCursor implements EntryCursor {
   private final QueryTerm term;
-  private final KeyInterval keys;
+  private final CursorProgress progress;
   private final boolean descending;
   private final PageSource pages;
 
@@ -30,21 +30,19 @@ public final class FirstEntryCursor implements EntryCursor {
   private final Queue<TreeEntry> entries = new ArrayDeque<>();
   private KeyInterval unread;
   private byte @Nullable [] lastPrefix;
-  private byte @Nullable [] lastKey;
-  private boolean finished;
 
   public FirstEntryCursor(
       TermSource source, KeyInterval keys, boolean descending, PageSource pages) {
-    this.keys = keys;
+    progress = new CursorProgress(keys, descending);
     this.descending = descending;
     this.pages = pages;
     term = source.createTerm();
-    operations = createQueue(source.listOperations(() -> listIntervals(keys)));
+    operations = createQueue(source.listOperations(() -> listIntervals(source, keys)));
     listedPrefixes =
         createQueue(term.prefixes() instanceof Listed listed ? listed.prefixes() : List.of());
     unread = keys;
     dropReadKeys();
-    source.trackReads(this::listReadIntervals);
+    progress.trackReads(source, interval -> listIntervals(source, interval));
   }
 
   @Override
@@ -53,8 +51,8 @@ public final class FirstEntryCursor implements EntryCursor {
       fetchEntries();
     }
     TreeEntry entry = entries.poll();
-    finished = entry == null;
-    lastKey = entry == null ? lastKey : entry.key();
+    progress.finished = entry == null;
+    progress.lastKey = entry == null ? progress.lastKey : entry.key();
     return entry;
   }
 
@@ -133,15 +131,8 @@ public final class FirstEntryCursor implements EntryCursor {
     }
   }
 
-  private List<KeyInterval> listReadIntervals() {
-    if (finished) {
-      return listIntervals(keys);
-    }
-    return lastKey == null ? List.of() : listIntervals(keys.getPartThrough(lastKey, descending));
-  }
-
-  private List<KeyInterval> listIntervals(KeyInterval interval) {
-    return term.prefixes().listIntervals(KeyInterval.ALL).stream()
+  private static List<KeyInterval> listIntervals(TermSource source, KeyInterval interval) {
+    return source.prefixes().listIntervals(KeyInterval.ALL).stream()
         .map(interval::intersect)
         .toList();
   }

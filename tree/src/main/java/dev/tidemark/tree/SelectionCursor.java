@@ -32,8 +32,7 @@ public final class SelectionCursor implements EntryCursor {
   /** The entries are those of the first, whose suffixes all others have. */
   private List<PartUnion> unions;
 
-  private byte @Nullable [] lastSuffix;
-  private boolean finished;
+  private final CursorProgress progress;
 
   public SelectionCursor(
       List<TermSource> sources, KeyInterval suffixes, boolean descending, PageSource pages) {
@@ -45,6 +44,7 @@ public final class SelectionCursor implements EntryCursor {
     this.descending = descending;
     this.pages = pages;
     this.suffixes = suffixes;
+    progress = new CursorProgress(suffixes, descending);
     for (int termIndex = 0; termIndex < sources.size(); termIndex++) {
       TermSource source = sources.get(termIndex);
       PrefixSet prefixes = source.prefixes();
@@ -56,7 +56,7 @@ public final class SelectionCursor implements EntryCursor {
           writes.add(new Write(termIndex, prefix, suffix, operation));
         }
       }
-      source.trackReads(() -> listReadIntervals(prefixes));
+      progress.trackReads(source, prefixes::listIntervals);
     }
     writes.sort(
         (first, second) -> KeyInterval.compareKeys(first.suffix(), second.suffix(), descending));
@@ -66,15 +66,15 @@ public final class SelectionCursor implements EntryCursor {
 
   @Override
   public @Nullable TreeEntry readNext() {
-    if (!finished && !unions.getFirst().tryFillParts()) {
+    if (!progress.finished && !unions.getFirst().tryFillParts()) {
       unions = openSeparateUnions();
     }
-    byte[] suffix = finished ? null : findCommonSuffix();
+    byte[] suffix = progress.finished ? null : findCommonSuffix();
     if (suffix == null) {
-      finished = true;
+      progress.finished = true;
       return null;
     }
-    lastSuffix = suffix;
+    progress.lastKey = suffix;
     return unions.getFirst().takeEntry(suffix);
   }
 
@@ -118,7 +118,7 @@ public final class SelectionCursor implements EntryCursor {
             .boxed()
             .toList();
     KeyInterval unread =
-        lastSuffix == null ? suffixes : suffixes.getRemainder(lastSuffix, descending);
+        progress.lastKey == null ? suffixes : suffixes.getRemainder(progress.lastKey, descending);
     List<Write> unionWrites = new ArrayList<>();
     for (Write write : writes) {
       int index = termIndexes.indexOf(write.termIndex());
@@ -132,15 +132,6 @@ public final class SelectionCursor implements EntryCursor {
         unread,
         descending,
         new CandidatePages());
-  }
-
-  private List<KeyInterval> listReadIntervals(PrefixSet prefixes) {
-    if (finished) {
-      return prefixes.listIntervals(suffixes);
-    }
-    return lastSuffix == null
-        ? List.of()
-        : prefixes.listIntervals(suffixes.getPartThrough(lastSuffix, descending));
   }
 
   /** The pages of one separate union. They grow with what it has read. */
