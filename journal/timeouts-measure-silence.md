@@ -9,11 +9,11 @@ Fixed timeouts ended work that made progress (bugs [824](bugs/bug-824-backup-on-
 ## Rule
 
 A timeout starts again when bytes of the awaited request move, or bytes of an earlier request for which it waits. Earlier requests are
-finite, so every call ends. Later requests and invalidations are no progress.
+finite, so every call ends. Invalidations are no progress, and a later request is only if it may have overtaken the awaited one.
 
 | Waiter | Its progress |
 |---|---|
-| A read (`ReadOperation`) and a control request (`ControlClient`) | A part of its own or an earlier reply |
+| A read (`ReadOperation`) and a control request (`ControlClient`) | A part of its own or an earlier reply, or a chunk of a long reply that was requested within its first timeout |
 | A commit, vote or reservation (`LockWaits`) | Its unsent bytes, with those before them, have fallen. Credit bounds what leaves without arriving |
 | A connection (`Heartbeat`) | A pong, or an answer of the server's transport |
 
@@ -35,6 +35,10 @@ of its `operations` module, and run that test. There 18 cases fail:
 | 4: a backup, and control loads | 824 |
 | 9: commits, two-phase commits and blob uploads | 1027 |
 | 5: no recovery after the requests have stalled | 864 |
+
+One of the first 20 runs with the fixes failed, in a download by 32 callers, on a host with a load average of about 70. By reading, a server
+whose load threads finish out of order queues a reply behind later ones, which then did not count as progress. The rule for overtaking
+requests followed from that; `ReadSchedulerTest.loadWaitsForALongReplyThatHasOvertakenIt` fails without it.
 
 With only the fix of 824, the other 14 failed. The test has no store copy, repair or catch-up, which need several servers or a prepared cache;
 `FirstCatchUpTest` covers the last.

@@ -6,11 +6,15 @@ import java.time.Duration;
  * An operation that a reconnection repeats from its beginning. Its timeout measures a lack of
  * progress: it starts again whenever a part of a reply arrives for a request that was open when the
  * read began to wait. A server answers those in turn, and they are finite, so a read that is never
- * answered still times out.
+ * answered still times out. A request of the wait's first timeout may overtake it on the server, so
+ * it also waits while such a reply is incomplete and keeps arriving.
  */
 public abstract class ReadOperation<T> extends Operation<T> {
   /** The link's last request ID at the first tick of the current wait; 0 until then. */
   private long lastPrecedingRequestId;
+
+  /** The link's last request ID within the first timeout of the current wait. */
+  private long lastOvertakingRequestId;
 
   /** The deadline without the progress of other requests and of incomplete replies. */
   private long ownDeadlineNanos;
@@ -46,7 +50,11 @@ public abstract class ReadOperation<T> extends Operation<T> {
       lastPrecedingRequestId = link.getLastRequestId();
       firstTickNanos = session.getNanos();
     }
-    if (progressed) {
+    if (lastPrecedingRequestId != 0
+        && session.getNanos() - firstTickNanos < session.options.unavailableTimeout().toNanos()) {
+      lastOvertakingRequestId = link.getLastRequestId();
+    }
+    if (progressed || (link.isReceivingReply() && link.hasProgressUpTo(lastOvertakingRequestId))) {
       postponeDeadline();
     } else if (lastPrecedingRequestId != 0
         && !queued
@@ -81,6 +89,7 @@ public abstract class ReadOperation<T> extends Operation<T> {
 
   private void restartWait() {
     lastPrecedingRequestId = 0;
+    lastOvertakingRequestId = 0;
     stalledNanos = 0;
   }
 }

@@ -130,6 +130,20 @@ class ReadSchedulerTest extends ScriptedSession {
   }
 
   @Test
+  void loadWaitsForALongReplyThatHasOvertakenIt() {
+    CompletableFuture<Version[]> load = begin().load(X);
+    Request<Load> request = server.expect(Load.class);
+    idle(Duration.ofSeconds(1));
+    var _ = begin().load(Y);
+
+    receiveChunks(server.expect(Load.class), UNAVAILABLE_TIMEOUT.multipliedBy(3), 2);
+
+    assertThat(load).isNotDone();
+    answerRequest(request);
+    assertLoaded(load, X, 5);
+  }
+
+  @Test
   void unansweredLoadTimesOutWhileOtherLargeRepliesComplete() {
     CompletableFuture<Version[]> load = begin().load(X);
     server.expect(Load.class);

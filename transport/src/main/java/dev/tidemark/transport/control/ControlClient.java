@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * reconnect. Thread-safe; never call it on an event loop.
  *
  * <p>A request times out once no part of its own or an earlier request's reply has arrived for the
- * timeout. The earlier requests are finite, so one that is never answered still times out.
+ * timeout. Chunks also count if their request was sent within its first timeout, and so may have
+ * overtaken it on the server. All those are finite, so a request that is never answered times out.
  */
 public final class ControlClient implements AutoCloseable {
   private static final String NAME = "control";
@@ -150,7 +151,8 @@ public final class ControlClient implements AutoCloseable {
     final Message request;
     final CompletableFuture<Message> reply = new CompletableFuture<>();
     final List<Version> versions = new ArrayList<>();
-    volatile long progressNanos = System.nanoTime();
+    final long startNanos = System.nanoTime();
+    volatile long progressNanos = startNanos;
 
     PendingRequest(Message request) {
       this.request = request;
@@ -205,7 +207,8 @@ public final class ControlClient implements AutoCloseable {
       if (pending == null) {
         return;
       }
-      onChunk(requestId);
+      long nowNanos = System.nanoTime();
+      pendingRequests.tailMap(requestId).values().forEach(later -> later.progressNanos = nowNanos);
       Message reply = message;
       if (message instanceof Loaded part && pending.request instanceof Load load) {
         pending.versions.addAll(part.versions());
@@ -221,8 +224,11 @@ public final class ControlClient implements AutoCloseable {
     @Override
     public void onChunk(long requestId) {
       long nowNanos = System.nanoTime();
-      for (PendingRequest pending : pendingRequests.tailMap(requestId).values()) {
-        pending.progressNanos = nowNanos;
+      PendingRequest answered = pendingRequests.get(requestId);
+      for (PendingRequest pending : pendingRequests.values()) {
+        if (answered != null && answered.startNanos - pending.startNanos < timeout.toNanos()) {
+          pending.progressNanos = nowNanos;
+        }
       }
     }
 
