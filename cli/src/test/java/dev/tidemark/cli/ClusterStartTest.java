@@ -43,6 +43,10 @@ class ClusterStartTest {
     assertThat(startCluster().servers().split(",")).hasSize(3).doesNotContain(removedAddress);
 
     stopCluster();
+    Files.writeString(removedData.resolve("identity.toml"), "damaged");
+    assertThat(startCluster().processIds()).hasSize(3);
+
+    stopCluster();
     FileTrees.deleteTree(removedData);
     assertThat(startCluster().processIds()).hasSize(3);
     assertThat(removedData).doesNotExist();

@@ -3,6 +3,7 @@ package dev.tidemark.spring;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.PointcutAdvisor;
 import org.springframework.aop.framework.Advised;
+import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.beans.factory.config.SmartInstantiationAwareBeanPostProcessor;
 import org.springframework.transaction.interceptor.TransactionInterceptor;
@@ -14,9 +15,12 @@ import org.springframework.transaction.interceptor.TransactionInterceptor;
 final class RepeatableProxies implements SmartInstantiationAwareBeanPostProcessor {
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (bean instanceof Advised proxy && !proxy.isFrozen()) {
+    for (Object layer = bean;
+        layer instanceof Advised proxy;
+        layer = AopProxyUtils.getSingletonTarget(proxy)) {
       for (Advisor advisor : proxy.getAdvisors()) {
-        if (advisor instanceof PointcutAdvisor original
+        if (!proxy.isFrozen()
+            && advisor instanceof PointcutAdvisor original
             && original.getAdvice() instanceof TransactionInterceptor interceptor) {
           proxy.replaceAdvisor(
               original,

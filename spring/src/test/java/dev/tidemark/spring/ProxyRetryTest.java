@@ -39,7 +39,8 @@ class ProxyRetryTest {
     BEAN_NAME_CREATOR,
     PROXY_FACTORY_BEAN,
     TRANSACTION_FACTORY_BEAN,
-    SOURCE_ADVISOR
+    SOURCE_ADVISOR,
+    NESTED_PROXY
   }
 
   @ImportAutoConfiguration(TidemarkAutoConfiguration.class)
@@ -156,6 +157,11 @@ class ProxyRetryTest {
         factory.setPostInterceptors(new Object[] {auditAdvice});
         beans.registerBean("service", TransactionProxyFactoryBean.class, () -> factory);
       }
+      case NESTED_PROXY ->
+          beans.registerBean(
+              "service",
+              Service.class,
+              () -> (Service) new ProxyFactory(createProxyFactory().getProxy()).getProxy());
       case SOURCE_ADVISOR ->
           beans.registerBean(
               "service", Service.class, () -> (Service) createProxyFactory().getProxy());

@@ -15,8 +15,9 @@ import java.util.Set;
  */
 final class ClusterStartup {
   /**
-   * How long servers without data wait for the list of members. Removed founders would otherwise
-   * form an empty cluster, but an interrupted first start needs them all.
+   * How long servers without data, and the verdict on an exit, wait for the list of members.
+   * Removed founders would otherwise form an empty cluster, but an interrupted first start needs
+   * them all.
    */
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(20);
 
@@ -62,9 +63,7 @@ final class ClusterStartup {
             .filter(index -> DirectoryIdentity.existsIn(cluster.getDataDirectory(index)))
             .toList();
     boolean launchesAll =
-        indexesWithData.isEmpty()
-            || !servingIndexes.isEmpty()
-            || System.nanoTime() - startNanos > MEMBERSHIP_TIMEOUT.toNanos();
+        indexesWithData.isEmpty() || !servingIndexes.isEmpty() || hasMembershipTimedOut();
     for (int index : launchesAll ? memberIndexes : indexesWithData) {
       if (launchedIndexes.add(index)) {
         cluster.startServer(index);
@@ -81,10 +80,15 @@ final class ClusterStartup {
     for (int index : exitedIndexes) {
       if (!servingIndexes.isEmpty()
           || exitedIndexes.size() == memberIndexes.size()
-          || !DirectoryIdentity.recordsRemoval(cluster.getConfig(index))) {
+          || (hasMembershipTimedOut()
+              && !DirectoryIdentity.recordsRemoval(cluster.getConfig(index)))) {
         throw cluster.getServer(index).createStartFailure("has exited");
       }
     }
+  }
+
+  private boolean hasMembershipTimedOut() {
+    return System.nanoTime() - startNanos > MEMBERSHIP_TIMEOUT.toNanos();
   }
 
   private void pollStatuses() {
