@@ -80,3 +80,4 @@ Each is in the manual again. The tests that are marked as new passed without a c
 | A standalone server without its node mirror accepts writes of maps | A crash after damage to such a leaf then needs `member recover`, which is [bug 9](bugs/bug-09-write-into-damaged-leaf.md). The refusal ends by itself once there is space |
 | `backup --follow` rereads 1 TiB in 9 hours | It does in a directory, and the manual now says so. On S3, changed bytes can take 30 days to show, while missing or truncated files take an hour. Only a read shows them, and S3 charges for each |
 | Revoking a server's certificate | It was never promised. Clients would still accept the certificate, so the manual has the steps to replace the authority |
+| Every use of the heap is within a share | The scrubber, `verify`, the collector, repairs and a commit's reference check may each hold one whole object, and merges of sorted runs are outside too. The manual lists them; they are bounded, but not charged |
