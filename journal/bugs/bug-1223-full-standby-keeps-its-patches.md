@@ -12,8 +12,11 @@
 | Smaller batches of merges | The oldest segment of patches starts the chains of most objects, whose merged records would not fit. They leave too little garbage in any one segment |
 | A higher apply limit | It would exceed the commit limit, and the merger would still stop before the compactor starts |
 | Compact the bases, with 8 MiB for the checkpoint | Passed 2 of 3 runs. In the third, the standby filled again while catching up. It had 40.5 MiB free, and segments without garbage whose live bytes were rounded up |
-| The same with the segment's real size and 4 MiB | Chosen |
+| The same with the segment's real size and 4 MiB | Chosen. Passed 5 of 6 runs; the sixth stayed paused with 26.5 MiB free |
+| A follower's log creates no file that leaves less than a compaction needs | Not built. It would withhold acknowledgments above the commit limit, possibly on a majority |
 
-- **Remains:** With a `storage.min_free_space` far below the default, a new log file can leave less than the 36 MiB that a segment without garbage needs. Objects that have grown
+- **Remains:** With a `storage.min_free_space` far below the default, a new log file can leave less than the 36 MiB that a segment without garbage needs.
+  By the sizes, that was the sixth run. Objects that have grown
   need more. Patches that are not overdue wait for their deadline of ten minutes.
 - **Tests:** `FullStoreTest.reclaimsPatchesWithTheSpaceOfOneCompaction` frees nothing without the fix. `compactionStopsIfMergedChainsOutgrowTheFreeSpace` covers the stop.
+  `reclaimsPatchesWithLessThanOneSegmentOfSpace` is expected to fail.

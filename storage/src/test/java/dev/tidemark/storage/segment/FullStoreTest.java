@@ -7,6 +7,7 @@ import dev.tidemark.protocol.Mutation.Delete;
 import dev.tidemark.protocol.Mutation.Put;
 import dev.tidemark.protocol.Mutation.WholeVersion;
 import dev.tidemark.storage.StoreSpace;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,10 +83,19 @@ class FullStoreTest extends RandomCommitsFixture {
     store.setHorizon(store.getLastTid());
     runMaintenance();
 
-    assertThat(disk.getUsableBytes(DIRECTORY)).isGreaterThan(patchBytes * 2 / 3);
+    assertThat(disk.getUsableBytes(DIRECTORY))
+        .as("reclaimed bytes")
+        .isGreaterThan(patchBytes * 2 / 3);
     for (long oid = 0; oid < OBJECT_COUNT; oid++) {
       assertVersionMatches(store, oid, store.getLastTid());
     }
+  }
+
+  /** The log can create a file just before its server pauses, which leaves this little space. */
+  @Test
+  @ExpectedFailure(bug = 1223, message = "reclaimed bytes")
+  void reclaimsPatchesWithLessThanOneSegmentOfSpace() {
+    reclaimsPatchesWithTheSpaceOfOneCompaction(0, 80);
   }
 
   @Test
