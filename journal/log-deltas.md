@@ -22,7 +22,7 @@ The constraint: **the primary must not be able to log an entry that a server can
 
 ## Design
 
-1. `WriteDeltas` encodes before the vote has its locks: up to four deltas on the event loop that decodes it, and more on a load thread. It takes only a base that is in memory. `DeltaCodec.encodeDelta` decodes
+1. `WriteDeltas` encodes before the vote has its locks: up to four deltas on the event loop that decodes it, and more on a load thread. It takes only a base that is in memory, and skips a [large vote with a reservation](plain-retries.md#shortening-the-hold). `DeltaCodec.encodeDelta` decodes
    each result and compares it with the client's bytes.
 2. When the vote is proposed, it holds its locks. A delta is used only if its base's TID is still the object's current one; otherwise the whole version is logged.
 3. The log holds it as a write whose envelope has the kind `PATCH`, as it holds map operations. So the entry's layout, staging and the log's files are unchanged.
@@ -118,7 +118,7 @@ The deltas alone (ecb90e44 against bd9f2bba, one pair) are both the gain and tha
 ## What stands in the way
 
 - **The render p99 at 5x is above its limit, and the cause is not attributed.** Clients receive more bytes, since a chain loads uncompressed (15.7 and 19.7 KB a transaction with caches of 16 MiB), and their CPU time rose more than the servers'.
-  Next, on a quiet host: compressed replies, merging the chains that are read, and more event loops.
+  Merging the chains that are read and more event loops [did not remove it](speed-0.5.md#the-slower-renders).
 - Objects above 64 KiB are logged and stored whole: about 1.3 KB a transaction, by calculation.
 - Votes reach the primary whole.
 - With data far larger than memory, few bases are under ten minutes old, so little is saved. That was not measured.

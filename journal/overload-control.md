@@ -112,7 +112,17 @@ The command above with `--duration 40` or 35, one run each, on six CPUs of a hos
 | Refusing (bc565ad8) | 3,140 | 3,560 to 4,700 | 0.3 s | The excess | 1.1 s |
 | Delaying | 2,324 | 2,470 to 2,980 | 5 to 8 s | None | 9.4 s |
 
-**So the goodput still does not decay, but the gain in latency and in recovery is lost.** A backlog that may not be refused must be served: 50,000 transactions take 5 s at 10,000 a second.
+**So on six CPUs the goodput still does not decay, but the gain in latency and in recovery is lost.** A backlog that may not be refused must be served: 50,000 transactions take 5 s at 10,000 a second.
+
+**On 32 cores there is no gain,** as there was [none with refusals](speed-0.5.md#later-runs-of-5830aade). One run each of
+`bench overload --objects 300000 --size-factor 1 --warm-up 8 --period 4 --duration 40 --score 4 --phases all`, without steal time:
+
+| Code | Peak, commits a second | Commits, of the peak | Commits a second, each 5 s | Longest commit | Drained after |
+|---|---|---|---|---|---|
+| a84e61f2, delaying | 8,526 | 49% | 9,769, 3,734, 6,269, 6,024, 3,553, 1,934, 1,183 | 4.3 s | 13.7 s |
+| c92ded15 | 8,856 | 53% | 10,481, 7,939, 5,195, 4,974, 3,483, 1,755, 839 | 1.4 s | 10.3 s |
+
+The limiters were not traced there. The generator's 50,000 transactions may be reached before a limit starts, and 12x also exceeds what the reservations on 300,000 objects can serve.
 
 ## What stands in the way
 

@@ -81,9 +81,11 @@ Temporary code on the primary timed each reservation of 64 or more locks: from t
 The primary had encoded a reserved vote's deltas while all its waiters waited. And the servers' loops were up to 76% busy, so each round trip of a holder queued there.
 The quieter host may account for a part of the second gain. The overtake limit gains nothing, and is still not in the product.
 
+The product's code (a84e61f2) ran once, with `--duration 30`, and that run does not count: with 2.9 cores of steal time it had a re-index p99 of 10.3 s, 7.8 attempts and 824 failures.
+
 ## What remains
 
-- **The queue is still about half utilized,** so it drains slowly. In every run the re-index p99 was near 10 s during the JVMs' warm-up.
+- **The queue is still about half utilized,** so a slower host saturates it, and it drains slowly. In every run the re-index p99 was near 10 s during the JVMs' warm-up.
 - Logging those votes whole costs 2 to 4 KB a transaction in these runs. Encoding them only while nobody waits was not tried.
 - A retry on another thread after a backoff above 100 ms gets no reservation, and neither does a ZODB attempt above 2 s. Zope's
   publisher can sleep for seconds between attempts. The storage would have to tell the agent when a retry begins.

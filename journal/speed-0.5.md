@@ -125,13 +125,34 @@ One run each, all checked. Only the first counts.
 | Plain retries, as in group 1 | 2.9 | Re-index p99 10,101; 3,047 failed; **17.4 attempts**. That may be a regression of 4f6e53b8, which bounds the wait for a reservation |
 | `bench overload --objects 300000 --size-factor 1 --warm-up 8 --period 4 --duration 60 --score 4 --phases all`, with caches in `/dev/shm` | 6.8 | 50% of the peak, and 17.8 s to drain. The old code, with 1.0 of steal time: 51% and 12.7 s. So no gain is shown at this size |
 
+## The slower renders
+
+`bin/tidemark bench --scale 5 --warm-up 60 --duration 25`, one run each, all checked. Each pair shared a host. "Deltas" are those in the log, [except for large reserved votes](plain-retries.md#shortening-the-hold).
+
+| Code | Loops of a server | Render | Edit | Re-index | KB | Round trips | Cores of the clients' loops | Steal time |
+|---|---|---|---|---|---|---|---|---|
+| Deltas | 3 | 0.64 / **11.6** | 5.3 / **22** | 38 / 128 | 10.8 | 3.05 | 4.9 | 0.14 |
+| No deltas | 3 | 0.46 / **6.1** | 4.1 / 15 | 28 / 83 | 15.2 | 3.03 | 3.4 | 0.04 |
+| Deltas | 6 | 0.61 / **10.9** | 5.4 / **23** | 37 / 121 | 10.8 | 3.03 | 4.5 | 0.21 |
+| No deltas | 6 | 0.81 / **22.7** | 9.2 / **53** | 53 / **318** | 15.1 | 3.04 | 5.4 | 0.58 |
+| c92ded15 | 3 | 0.47 / **7.9** | 4.4 / **30** | 29 / 188 | 18.5 | 3.04 | 3.2 | 0.46 |
+| a84e61f2, with deltas | 6 | 0.84 / **17.9** | 7.3 / **38** | 47 / **250** | 11.0 | 3.04 | 5.3 | 0.50 |
+
+- **The regression remains** ([bug 1263](bugs/bug-1263-renders-are-slower-at-5x.md)). Two of these pairs show it, as did the earlier one. In the other, the run without deltas had more steal time, and was the slower.
+- **Round trips are equal again,** so they are not its cause.
+- **Nor are the servers' loops alone.** Chains took about an eighth of their samples in a small run, and the busiest of three was 72 to 78% busy. Six lowered that to 52 to 56%, for about a core more, and left the
+  renders as they were. They are kept, since the [re-indexes with 334,000 objects](plain-retries.md#shortening-the-hold) were faster with them.
+- **The render p99 follows the CPU time of the clients' loops,** which read the replies of parked callers. All callers park once [over 20 wait](cpu-scheduling.md#the-limit-on-waiting-callers), so a slightly
+  slower load or host may tip 400 clients in one JVM into that mode. This is a correlation; the limit was not varied.
+- The deltas now save about 4 KB a transaction instead of 12, because the store has smaller deltas of its own and reserved votes are whole. No five-minute run has compared 4x with and without them since.
+
 ## What stands in the way
 
 | Obstacle | The measurement that shows it |
 |---|---|
 | Renders are slower with deltas in the log. The mechanism is not known | In group 2 of the steps, that commit alone raised the render p99 from 2.5 to 4.6 ms at 4x, and from 3.7 to 7.2 at 5x. The clients' CPU time rose by 8 to 18%, the servers' by 6 to 10%, and round trips by 6% |
 | The period of the merges | From the eighth minute, disk writes are 11.0 KB instead of 8.4, and the median period's render p99 is 5.4 to 7.2 ms instead of 4.7. A five-minute run ends before it |
-| Re-indexes that overlap wait for each other's reservations | With 334,000 objects `run` misses as plain retries do, with only 2.1 attempts. Deltas in the log lengthened a re-index from 20 to 31 ms, and its median there from 61 to 191 |
+| Re-indexes that overlap wait for each other's reservations | With 334,000 objects a [shorter hold](plain-retries.md#shortening-the-hold) gave a p99 of 162 and 187 ms on a quiet host, and 10 s with 2.9 cores of steal time |
 | A cold JVM | Every run at 4x began with 5 s in which the render p99 was above 600 ms |
 
 ## What went wrong in measuring

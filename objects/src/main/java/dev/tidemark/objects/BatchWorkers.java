@@ -55,7 +55,7 @@ record BatchWorkers(int threadCount) {
         .forEachIndex(
             threadCount,
             _ -> {
-              // A job waits under overload, also in its transactions that only read.
+              // A job has a fixed set of threads, so it needs no admission under overload.
               CallerProgress.HAS_LOADED.markReached();
               try {
                 for (B batch; (batch = guardedSource.get()) != null; ) {
