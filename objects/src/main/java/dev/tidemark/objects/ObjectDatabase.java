@@ -4,6 +4,7 @@ import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
+import dev.tidemark.client.internal.InternalTransaction;
 import dev.tidemark.client.internal.LaggingSnapshotException;
 import dev.tidemark.objects.schema.ObjectInitializers;
 import dev.tidemark.objects.value.DecodedCache;
@@ -189,11 +190,15 @@ public final class ObjectDatabase {
     client.beginAtLeast(tid).close();
     return read(
         snapshot -> {
-          if (snapshot instanceof ObjectTransaction && snapshot.getSnapshotTid() < tid) {
+          if (snapshot instanceof ObjectTransaction outer && snapshot.getSnapshotTid() < tid) {
             client.beginLatest().close();
-            throw new LaggingSnapshotException(
-                "readAtLeast was called with the TID %s inside a transaction whose snapshot is %s. Save that commit before the transaction starts, or call readAtLeast or runAtLeast after it"
-                    .formatted(tid, snapshot.getSnapshotTid()));
+            LaggingSnapshotException lag =
+                new LaggingSnapshotException(
+                    "readAtLeast was called with the TID %s inside a transaction whose snapshot is %s. Save that commit before the transaction starts, or call readAtLeast or runAtLeast after it"
+                        .formatted(tid, snapshot.getSnapshotTid()));
+            // A catch block or a rollback rule must not save the part of the body that has run.
+            InternalTransaction.fromTransaction(outer.unwrap()).doom(lag);
+            throw lag;
           }
           return body.apply(snapshot);
         });

@@ -49,13 +49,14 @@ class ProxyRetryTest {
   private final EmbeddedServer server = EmbeddedServer.start();
   private final AtomicInteger attemptCount = new AtomicInteger();
   private ConfigurableApplicationContext context;
+  private int failingAttemptCount = 1;
   private Ref<Count> sales;
   private Ref<Count> auditEntries;
 
   private final Service target =
       () -> {
         incrementCount(sales);
-        if (attemptCount.incrementAndGet() == 1) {
+        if (attemptCount.incrementAndGet() <= failingAttemptCount) {
           throw new IOException("sold out");
         }
       };
@@ -83,6 +84,17 @@ class ProxyRetryTest {
 
     assertThat(attemptCount).hasValue(2);
     assertCounts(1);
+
+    server.injectConflict();
+    context.getBean("service", Service.class).sellItem();
+    assertCounts(2);
+
+    failingAttemptCount = Integer.MAX_VALUE;
+    server.injectConflict();
+    assertThatThrownBy(context.getBean("service", Service.class)::sellItem)
+        .isInstanceOf(IOException.class);
+    assertThat(attemptCount).hasValue(6);
+    assertCounts(3);
   }
 
   @ParameterizedTest

@@ -81,6 +81,11 @@ class TidemarkAutoConfigurationTest {
       body.run();
     }
 
+    @Transactional(noRollbackFor = IllegalStateException.class)
+    public void runWithoutRollback(Body body) throws Exception {
+      body.run();
+    }
+
     @Transactional(readOnly = true)
     public void runReadOnly(Body body) throws Exception {
       body.run();
@@ -406,6 +411,25 @@ class TidemarkAutoConfigurationTest {
     } finally {
       manager.commit(status);
     }
+    assertThat(readCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aLaggingSnapshotRepeatsTheMethodWhateverItsRollbackRules() throws Exception {
+    List<Long> tids = new ArrayList<>();
+    scopes.runWithoutRollback(
+        () -> {
+          increment();
+          if (tids.isEmpty()) {
+            try (var other = database.begin()) {
+              var _ = other.create(new Count(0));
+              tids.add(other.commit());
+            }
+          }
+          assertThat(database.<Long>readAtLeast(tids.getFirst(), tx -> tx.getSnapshotTid()))
+              .isGreaterThanOrEqualTo(tids.getFirst());
+          increment();
+        });
     assertThat(readCount()).isEqualTo(2);
   }
 

@@ -17,6 +17,7 @@ import dev.tidemark.client.core.ClientCore;
 import dev.tidemark.client.core.WritableSnapshot;
 import dev.tidemark.client.internal.CallScope;
 import dev.tidemark.client.internal.InternalTransaction;
+import dev.tidemark.client.internal.LaggingSnapshotException;
 import dev.tidemark.client.internal.ProtectedRestorer;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Envelope;
@@ -486,6 +487,9 @@ public final class BlockingTransaction extends BlockingReadTransaction
         beforeCommitHooks.get(index).run();
       }
       callGuard.checkNoOverlap();
+      if (doomCause instanceof LaggingSnapshotException lag) {
+        throw lag;
+      }
       if (doomCause != null) {
         throw new TidemarkException("The transaction is doomed; nothing was saved", doomCause);
       }
