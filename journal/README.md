@@ -37,6 +37,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Overload control](overload-control.md)
 - [Vote renewal](vote-renewal.md)
 - [Serving on a saturated event loop](overload.md)
+- [A limit on the fences](fence-limit.md)
 
 ## Client and transport
 
@@ -55,6 +56,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Shorter paths for a miss and a commit](short-paths.md)
 - [CPU scheduling near the limit](cpu-scheduling.md)
 - [What sets the render p99](scheduling.md)
+- [Why a virtual thread runs its session inside an upcall](pinned-callers.md)
+- [Timeouts measure silence](timeouts-measure-silence.md)
 
 ## Maps, indexes and typed objects
 
@@ -81,6 +84,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [When a declaration matches a stored index](declaration-matching.md)
 - [Search keys beside the words](search-keys.md)
 - [Correcting old values in a subscription's target](subscription-corrections.md)
+- [Work bounded by bytes, and work that ends](work-bounded-by-bytes.md)
 
 ## Storage
 
@@ -128,6 +132,8 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Keeping the user, description and extension of ZODB's revisions](zodb-details.md)
 - [What a backup's success proves](backup-evidence.md)
 - [Access: unknown means refuse](access-unknown-means-refuse.md)
+- [Logged votes](logged-votes.md)
+- [Keeping ZODB's blobs and details apart from OIDs that others choose](zodb-oid-gaps.md)
 
 ## Measurements
 
@@ -167,3 +173,5 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Two tests waited for a server that had probably exited](intermittent-port-conflicts.md)
 - [Three intermittent test failures](intermittent-socket-tests.md)
 - [A first build failed on a missing `.part` file](parallel-maven-downloads.md)
+- [Contradictions in the manual, and promises that it had dropped](manual-contradictions.md)
+- [Review of the checks that were changed after they had failed](changed-checks.md)
