@@ -6,6 +6,10 @@
   Only a later commit could have advanced it.
 - **Fix:** Where the leader used its commit point, it now uses that of the last committed command.
 - **Test:** `RejoinTest.neededFollowerCopiesTheStoreWhenTheLastCommittedEntryIsNoCommand`, which failed before, and passed with one more command.
-- **What remains:** That seed still fails. Its leader had restarted, and apparently the only usable commit point in its segments' headers was 104. By reading, a commit that is half staged holds the exported state back
-  in the same way. Both need a leader whose log is so short or damaged that no older header serves. Neither has a test.
+- **Second cause:** The seed still failed. Damage had removed the leader's oldest segment. Its log began after 84, in a segment whose header has the point 83, and the next header had 104.
+- **Second fix:** If no header has a usable point at or below the checkpoint, the start derives one from the oldest header, as it does to skip damage. The leader offers that point. The seed passes, and
+  `DurableLogTest.copyPointPrecedesTheStateAfterTheOldestSegmentIsLost` fails without it.
+- **What remains:** The derivation needs a record of the checkpoint's entry, and no barrier, membership or restart between the oldest header's point and that record. Otherwise the members and nonces there are unknown.
+  `copyPointPrecedesTheStateAfterASegmentWithABarrierIsLost` is expected to fail. By reading, a damaged entry after the exported state still stalls a needed follower too; it has no test.
 - **Not done:** Advancing the state's position over the log's own entries. `member recover` compares the survivors' positions as those of their last commands, so that needs a review of the recovery.
+  Letting the follower take the log before its state would cover every case, but it would acknowledge commits whose base only the leader has.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,9 @@ public final class DurableLog implements AutoCloseable {
   private boolean verifiedAtStart;
   private boolean trustedAtStart;
   private volatile boolean markedVerified;
+
+  /** A point that the state had reached at the start. After damage, no header may have one. */
+  private @Nullable CommitPoint checkpointPoint;
 
   /** Locks the directory. {@link #recover} or {@link #inspect} must follow. */
   public DurableLog(LogSettings settings, Path markerDirectory, Listener listener)
@@ -169,6 +173,7 @@ public final class DurableLog implements AutoCloseable {
       files.repeatPurges(stateFile.getFirstSegmentSequence(), checkpoint.index());
     }
     openForAppends(isEmpty);
+    checkpointPoint = LogScan.findCheckpointPoint(files, checkpoint);
     if (verifiedAtStart) {
       markVerified();
     }
@@ -467,8 +472,15 @@ public final class DurableLog implements AutoCloseable {
 
   /** Returns the commit point from which a member with state through {@code stateIndex} resumes. */
   public CommitPoint findCommitPoint(long stateIndex) {
-    return Objects.requireNonNullElse(
-        files.getList().findCommitPoint(stateIndex), tail.selectCopyPoint(getBaseIndex()));
+    CommitPoint point =
+        Objects.requireNonNullElse(
+            files.getList().findCommitPoint(stateIndex), tail.selectCopyPoint(getBaseIndex()));
+    // That member needs a copy. This state may reach a later point only with the member's help.
+    return checkpointPoint != null
+            && checkpointPoint.index() >= getBaseIndex()
+            && point.index() > Math.max(stateIndex, checkpointPoint.index())
+        ? checkpointPoint
+        : point;
   }
 
   public LatencyRecorder getWriteLatency() {

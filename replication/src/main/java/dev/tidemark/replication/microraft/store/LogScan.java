@@ -6,6 +6,7 @@ import dev.tidemark.replication.microraft.store.Segment.StoredBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,38 @@ record LogScan(boolean intact, long writeCounter) {
       CommitPoint known,
       boolean hasFixedMembers)
       throws IOException {
+    CommitPoint point = derivePoint(files, checkpoint, known, hasFixedMembers);
+    if (point == null) {
+      return false;
+    }
+    LOG.warn(
+        "The log in {} is damaged between indexes {} and {}; the checkpoint at index {} covers those entries",
+        files.getDirectory(),
+        known.index(),
+        point.index() + 1,
+        checkpoint.index());
+    tail.resetTo(point);
+    return true;
+  }
+
+  /**
+   * Returns a commit point at or below {@code checkpoint} whose successors are in the log, from a
+   * segment's header or derived from the oldest one. Returns null if damage has left none.
+   */
+  static @Nullable CommitPoint findCheckpointPoint(SegmentFiles files, LogPosition checkpoint)
+      throws IOException {
+    SegmentList list = files.getList();
+    CommitPoint point = list.findCommitPoint(checkpoint.index());
+    if (list.segments().isEmpty() || (point != null && point.index() <= checkpoint.index())) {
+      return point;
+    }
+    return derivePoint(files, checkpoint, list.segments().getFirst().commitPoint(), false);
+  }
+
+  /** Advances {@code known} to before the record that holds or follows the checkpoint's entry. */
+  private static @Nullable CommitPoint derivePoint(
+      SegmentFiles files, LogPosition checkpoint, CommitPoint known, boolean hasFixedMembers)
+      throws IOException {
     try (LogReader reader = new LogReader(files)) {
       for (long index : List.of(checkpoint.index(), checkpoint.index() + 1)) {
         StoredBatch stored = reader.findBatch(files.getList(), index);
@@ -85,24 +118,15 @@ record LogScan(boolean intact, long writeCounter) {
         if (stored != null
             && stored.batch().getTerm(checkpoint.index()) == checkpoint.term()
             && (hasFixedMembers || stored.controlIndex() <= known.index())) {
-          Batch batch = stored.batch();
-          LOG.warn(
-              "The log in {} is damaged between indexes {} and {}; the checkpoint at index {} covers those entries",
-              files.getDirectory(),
-              known.index(),
-              batch.previousIndex() + 1,
-              checkpoint.index());
-          tail.resetTo(
-              new CommitPoint(
-                  batch.previousIndex(),
-                  batch.previousTerm(),
-                  known.membersIndex(),
-                  known.members(),
-                  known.nonces()));
-          return true;
+          return new CommitPoint(
+              stored.batch().previousIndex(),
+              stored.batch().previousTerm(),
+              known.membersIndex(),
+              known.members(),
+              known.nonces());
         }
       }
     }
-    return false;
+    return null;
   }
 }

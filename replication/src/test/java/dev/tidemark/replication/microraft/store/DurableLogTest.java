@@ -9,6 +9,7 @@ import dev.tidemark.replication.LogSettings;
 import dev.tidemark.replication.Member;
 import dev.tidemark.replication.ReplicatedLog;
 import dev.tidemark.replication.microraft.MicroRaftLog;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -62,6 +63,44 @@ class DurableLogTest {
     assertThat(log.getTail().getCommitPoint())
         .isEqualTo(new CommitPoint(32, 2, 32, MEMBERS.subList(0, 2), RejoinNonces.EMPTY));
     assertThat(readTerms()).hasSize(32).containsOnly(2);
+  }
+
+  @Test
+  void copyPointPrecedesTheStateAfterTheOldestSegmentIsLost() throws IOException {
+    assertCopyPointSurvivesLostSegment();
+  }
+
+  private void assertCopyPointSurvivesLostSegment() throws IOException {
+    Path oldestSegment = findNewestSegment();
+    appendEntries(7, 2, 10_000);
+    LogPosition state = new LogPosition(2, log.getDurableIndex());
+    appendBarrier(3);
+    log.commitThrough(log.getDurableIndex());
+    appendEntries(1, 3, 100);
+    reopenLog(state);
+    log.close();
+    Files.delete(oldestSegment);
+
+    openLog(state);
+
+    CommitPoint point = log.findCommitPoint(0);
+    assertThat(point.index()).as("the copy's index").isBetween(log.getBaseIndex(), state.index());
+    assertThat(point.term()).isEqualTo(2);
+    assertThat(point.members()).isEqualTo(MEMBERS);
+  }
+
+  /** The members and nonces before the second barrier are then unknown. */
+  @Test
+  @ExpectedFailure(bug = 1276, message = "the copy's index")
+  void copyPointPrecedesTheStateAfterASegmentWithABarrierIsLost() throws IOException {
+    appendBarrier(2);
+    assertCopyPointSurvivesLostSegment();
+  }
+
+  private void appendBarrier(int term) throws IOException {
+    long index = log.getTail().getLastIndex() + 1;
+    log.appendEntry(new Entry(index, term, Entry.Kind.BARRIER, RejoinNonces.EMPTY.encodeNonces()));
+    log.awaitDurable();
   }
 
   @Test
@@ -174,9 +213,17 @@ class DurableLogTest {
   }
 
   private void reopenLog() throws IOException {
+    reopenLog(LogPosition.START);
+  }
+
+  private void reopenLog(LogPosition checkpoint) throws IOException {
     if (log != null) {
       log.close();
     }
+    openLog(checkpoint);
+  }
+
+  private void openLog(LogPosition checkpoint) throws IOException {
     LogSettings settings =
         new LogSettings(
             directory,
@@ -189,7 +236,7 @@ class DurableLogTest {
             true,
             null);
     log = new DurableLog(settings, markerDirectory, new DurableLog.Listener() {});
-    log.recover(LogPosition.START);
+    log.recover(checkpoint);
   }
 
   /** Writes one batch per entry. */
