@@ -70,10 +70,12 @@ final class BulkLoad<T> {
   }
 
   private long insertBatches(Stream<? extends T> values, BatchWorkers workers) {
+    // This refuses a call inside a transaction, and keeps an enclosing read from repeating it. The
+    // batches cannot do that, since they may start inside a transaction of the stream's source.
+    database.execute(_ -> {});
     BatchPipeline pipeline = new BatchPipeline(workers);
     try (pipeline) {
-      // The stream's iterator would buffer all that a flatMap makes of one element.
-      values.sequential().forEachOrdered(value -> addValue(value, pipeline));
+      StreamReader.<T>readElements(values, value -> addValue(value, pipeline));
       pipeline.checkFailure();
       insertBatch(takeBatch());
     }
@@ -98,7 +100,7 @@ final class BulkLoad<T> {
     }
     Batch<T> batch = takeBatch();
     if (batch.firstIndex() == 0) {
-      // Only this thread can refuse a call inside a transaction, and must do so before any commit.
+      // The next batches need its expectedEntryBytes.
       insertBatch(batch);
     } else {
       pipeline.startBatch(() -> insertBatch(batch));
@@ -118,18 +120,19 @@ final class BulkLoad<T> {
     for (int next = 0; next < values.size(); ) {
       Batch<T> remaining =
           new Batch<>(batch.firstIndex() + next, values.subList(next, values.size()));
-      if (remaining.firstIndex() > 0) {
-        CallerProgress.HAS_LOADED.markReached();
-      }
-      Result result =
-          outcome.commitBatch(
-              () -> database.run(transaction -> insertPrefix(transaction, remaining)),
-              Result::insertedCount);
+      CallerProgress.HAS_LOADED.markReached();
+      Result result = outcome.commitBatch(() -> commitPrefix(remaining), Result::insertedCount);
       next += result.valueCount();
       // With this margin, a batch rarely needs a second transaction.
       expectedEntryBytes = result.entryBytes() * 8 / 7 / result.valueCount();
       maxBatchSize = Math.min(2 * maxBatchSize, MAX_BATCH_SIZE);
     }
+  }
+
+  private Result commitPrefix(Batch<T> batch) {
+    return database
+        .getClient()
+        .runIndependently(transaction -> insertPrefix(database.wrap(transaction), batch));
   }
 
   private Result insertPrefix(ObjectTransaction transaction, Batch<T> batch) {

@@ -404,29 +404,27 @@ public final class PersistentSortedMap<K, V> {
       throw new IllegalStateException("A bulk build requires an empty collection");
     }
     map.clear();
-    // The stream's iterator would buffer all that a flatMap makes of one element.
-    entries
-        .sequential()
-        .forEachOrdered(
-            new Consumer<Map.Entry<K, V>>() {
-              private byte @Nullable [] previousKey;
-              private long index;
+    StreamReader.<Map.Entry<K, V>>readElements(
+        entries,
+        new Consumer<Map.Entry<K, V>>() {
+          private byte @Nullable [] previousKey;
+          private long index;
 
-              @Override
-              public void accept(Map.Entry<K, V> next) {
-                TreeEntry entry =
-                    createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
-                if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
-                  throw new IllegalArgumentException(
-                      "Keys must be strictly ascending, but the key at index "
-                          + index
-                          + " is not above its predecessor");
-                }
-                previousKey = entry.key();
-                index++;
-                map.put(entry);
-              }
-            });
+          @Override
+          public void accept(Map.Entry<K, V> next) {
+            TreeEntry entry =
+                createEntry(transaction, keyCodec.encode(next.getKey()), next.getValue(), null);
+            if (previousKey != null && Arrays.compareUnsigned(previousKey, entry.key()) >= 0) {
+              throw new IllegalArgumentException(
+                  "Keys must be strictly ascending, but the key at index "
+                      + index
+                      + " is not above its predecessor");
+            }
+            previousKey = entry.key();
+            index++;
+            map.put(entry);
+          }
+        });
   }
 
   private TreeEntry createEntry(

@@ -8,18 +8,26 @@ import static dev.tidemark.objects.BulkFixture.createStory;
 import static dev.tidemark.objects.BulkFixture.streamStories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.tidemark.client.UnavailableException;
 import dev.tidemark.objects.BulkFixture.Story;
+import dev.tidemark.objects.ObjectDatabase.Action;
 import dev.tidemark.objects.index.MemberEntries;
 import dev.tidemark.objects.index.StoredCollection.StoredIndex;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkLoadTest {
   @RegisterExtension static final TestDatabase SERVER = new TestDatabase();
@@ -125,6 +133,68 @@ class BulkLoadTest {
 
     assertThat(Thread.interrupted()).isTrue();
     assertIndexesMatch(stories, failure.getSavedCount());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 100", "3, 3", "3, 100"})
+  void streamCannotSuppressTheFailureOfABatch(int threadCount, int duplicateIndex) {
+    Stream<Story> values =
+        IntStream.range(0, 200)
+            .mapToObj(number -> createStory(number == duplicateIndex ? 0 : number))
+            .mapMulti(
+                (story, sink) -> {
+                  var _ = catchThrowable(() -> sink.accept(story));
+                });
+
+    assertThatThrownBy(
+            () ->
+                new BulkLoad<>(database, stories, null)
+                    .insertValues(values, new BatchWorkers(threadCount)))
+        .isInstanceOf(UniqueViolationException.class);
+  }
+
+  @Test
+  void failureOfABatchEndsAStreamThatSkipsItsOwnExceptions() {
+    List<Story> skippedStories = new ArrayList<>();
+    Stream<Story> values =
+        IntStream.range(0, 200)
+            .mapToObj(number -> createStory(number == 3 ? 0 : number))
+            .mapMulti(
+                (story, sink) -> {
+                  try {
+                    sink.accept(story);
+                  } catch (RuntimeException _) {
+                    skippedStories.add(story);
+                  }
+                });
+
+    assertThatThrownBy(() -> stories.insertAll(values))
+        .isInstanceOf(UniqueViolationException.class);
+    assertThat(skippedStories).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void sourceOfTheStreamMayRunInATransaction(int threadCount) {
+    Stream<Story> values =
+        Stream.of(200)
+            .mapMulti((count, sink) -> database.execute(_ -> streamStories(count).forEach(sink)));
+
+    new BulkLoad<>(database, stories, null).insertValues(values, new BatchWorkers(threadCount));
+
+    assertIndexesMatch(stories, 200);
+  }
+
+  @Test
+  void readDoesNotRepeatALoad() {
+    Action<ObjectSnapshot> body =
+        _ -> {
+          stories.insertAll(streamStories(20));
+          throw new UnavailableException("No server answered");
+        };
+
+    assertThatThrownBy(() -> database.read(body)).hasMessageContaining("It was not repeated");
+    assertIndexesMatch(stories, 20);
   }
 
   @Test

@@ -269,7 +269,7 @@ class JobOutcomeTest {
             new Class<?>[] {TidemarkClient.class},
             (_, method, arguments) -> {
               boolean isFailing =
-                  Set.of("run", "read").contains(method.getName())
+                  Set.of("run", "runIndependently", "read").contains(method.getName())
                       && remainingCallCount.getAndDecrement() == 0;
               try {
                 if (isFailing && fault != Fault.UNKNOWN_SAVED) {

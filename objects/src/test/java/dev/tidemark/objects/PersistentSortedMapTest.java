@@ -2,6 +2,7 @@ package dev.tidemark.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.tree.NodeCodec;
@@ -138,7 +139,15 @@ class PersistentSortedMapTest {
             tx -> map.put(tx, new Key(null, 0), ""),
             tx ->
                 map.buildFromSorted(
-                    tx, Stream.of(Map.entry(new Key("b", 0), ""), Map.entry(new Key("a", 0), ""))));
+                    tx, Stream.of(Map.entry(new Key("b", 0), ""), Map.entry(new Key("a", 0), ""))),
+            tx ->
+                map.buildFromSorted(
+                    tx,
+                    Stream.of(Map.entry(new Key("b", 0), ""), Map.entry(new Key("a", 0), ""))
+                        .<Map.Entry<Key, String>>mapMulti(
+                            (entry, sink) -> {
+                              var _ = catchThrowable(() -> sink.accept(entry));
+                            })));
     for (Consumer<ObjectTransaction> change : invalidChanges) {
       try (ObjectTransaction tx = database.begin()) {
         assertThatThrownBy(() -> change.accept(tx)).isInstanceOf(IllegalArgumentException.class);
