@@ -14,16 +14,20 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds the objects that have left the type of a {@link ChangeFeed}, and holds about {@link
- * BatchLoader#BATCH_BYTES} of their previous values.
+ * Finds the objects that have left the type of a {@link ChangeFeed}, and returns about {@link
+ * BatchLoader#BATCH_BYTES} of their previous values at a time.
  */
 final class FeedRemovals<T> {
   /** The version before a removal. {@code mayHaveType} is true if that version is unavailable. */
   private record Previous<T>(boolean mayHaveType, Optional<T> value, int sizeBytes) {}
+
+  /** The values of this batch, and those of later ones that came with them. */
+  private static final int MAX_HELD_BYTES = 2 * BatchLoader.BATCH_BYTES;
 
   private final TidemarkClient client;
   private final BatchLoader<T> loader;
@@ -39,19 +43,22 @@ final class FeedRemovals<T> {
 
   /** Loads the previous values for the first of {@code versions}, and returns that prefix. */
   List<ObjectVersion> loadPrefix(List<ObjectVersion> versions) {
-    for (int index = 0; index < versions.size(); index++) {
-      ObjectVersion version = versions.get(index);
-      if (needsPrevious(version)) {
-        if (index > 0 && heldBytes >= BatchLoader.BATCH_BYTES / 2) {
-          return versions.subList(0, index);
-        }
-        loadPrevious(
-            version.startTid(),
-            versions.subList(index, versions.size()).stream()
-                .filter(other -> other.startTid() == version.startTid() && needsPrevious(other))
-                .mapToLong(ObjectVersion::oid)
-                .toArray());
+    List<ObjectVersion> removals = versions.stream().filter(this::isRemoval).toList();
+    long prefixBytes = 0;
+    for (int index = 0; index < removals.size(); index++) {
+      ObjectVersion removal = removals.get(index);
+      boolean isHeld = previousByOid.containsKey(removal.oid());
+      // The second half of a batch is not worth a round trip.
+      if (prefixBytes >= (isHeld ? BatchLoader.BATCH_BYTES : BatchLoader.BATCH_BYTES / 2)) {
+        return versions.subList(0, versions.indexOf(removal));
       }
+      if (!isHeld) {
+        loadPrevious(
+            removal.startTid(),
+            selectNextOids(removals.subList(index, removals.size())),
+            Math.min(BatchLoader.BATCH_BYTES - prefixBytes, MAX_HELD_BYTES - heldBytes));
+      }
+      prefixBytes += Objects.requireNonNull(previousByOid.get(removal.oid())).sizeBytes();
     }
     return versions;
   }
@@ -71,15 +78,32 @@ final class FeedRemovals<T> {
     heldBytes -= previous == null ? 0 : previous.sizeBytes();
   }
 
-  private boolean needsPrevious(ObjectVersion version) {
-    return !previousByOid.containsKey(version.oid())
-        && (!version.exists()
-            || (!testHeader(version, filter::isSelected)
-                && testHeader(version, filter::wasSelected)));
+  private boolean isRemoval(ObjectVersion version) {
+    return !version.exists()
+        || (!testHeader(version, filter::isSelected) && testHeader(version, filter::wasSelected));
   }
 
-  /** Adds the previous version of the first of {@code oids}, and of the next ones that fit. */
-  private void loadPrevious(long removalTid, long[] oids) {
+  /**
+   * Returns the OIDs to load with the first of {@code removals}: those that the same commit
+   * removed. Behind a removal by another commit, it takes only those within one batch, by the mean
+   * size of the held values. Later ones would take the memory that the other commits need first.
+   */
+  private long[] selectNextOids(List<ObjectVersion> removals) {
+    long removalTid = removals.getFirst().startTid();
+    long countPerBatch =
+        (long) BatchLoader.BATCH_BYTES * previousByOid.size() / Math.max(1, heldBytes);
+    long adjacentCount =
+        removals.stream().takeWhile(removal -> removal.startTid() == removalTid).count();
+    return removals.stream()
+        .limit(Math.max(adjacentCount, countPerBatch))
+        .filter(removal -> removal.startTid() == removalTid)
+        .mapToLong(ObjectVersion::oid)
+        .filter(oid -> !previousByOid.containsKey(oid))
+        .toArray();
+  }
+
+  /** Adds the previous versions of the first of {@code oids}, up to about {@code maxBytes}. */
+  private void loadPrevious(long removalTid, long[] oids, long maxBytes) {
     if (removalTid == 0) {
       addUnavailable(oids);
       return;
@@ -91,8 +115,7 @@ final class FeedRemovals<T> {
       Arrays.stream(oids)
           .filter(oid -> !keptOids.contains(oid))
           .forEach(oid -> addPrevious(oid, new Previous<>(false, Optional.empty(), 0)));
-      for (ObjectVersion previous :
-          past.loadVersionPrefix(BatchLoader.BATCH_BYTES - heldBytes, typedOids)) {
+      for (ObjectVersion previous : past.loadVersionPrefix(maxBytes, typedOids)) {
         addPrevious(previous.oid(), decodePrevious(previous));
       }
     } catch (SnapshotTooOldException _) {
@@ -104,7 +127,7 @@ final class FeedRemovals<T> {
       if (oids.length == 1) {
         addUnavailable(oids);
       } else {
-        loadPrevious(removalTid, Arrays.copyOf(oids, oids.length / 2));
+        loadPrevious(removalTid, Arrays.copyOf(oids, oids.length / 2), maxBytes);
       }
     }
   }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed loads only objects, each once, and its position follows each batch. */
 class FeedWorkTest {
@@ -79,6 +82,48 @@ class FeedWorkTest {
     memos.forEach(memo -> database.execute(tx -> tx.delete(memo)));
     assertThat(readByReopening(deletionPosition))
         .isEqualTo(IntStream.range(0, 12).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void deletionsInAnotherOrderArriveInFullBatches(int smallCount) throws IOException {
+    int memoCount = 600;
+    int largeBytes = 10_000;
+    long startTid = database.getClient().getLastTid();
+    List<Ref<Memo>> memos = new ArrayList<>();
+    database.execute(
+        tx -> {
+          memos.clear();
+          for (int number = 0; number < memoCount; number++) {
+            memos.add(
+                tx.create(new Memo(number, createBytes(number < smallCount ? 1 : largeBytes))));
+          }
+        });
+    Collections.shuffle(memos, random);
+    for (int commit = 0; commit < 5; commit++) {
+      List<Ref<Memo>> deleted = memos.subList(commit * 100, (commit + 1) * 100);
+      database.execute(tx -> deleted.forEach(tx::delete));
+    }
+
+    try (DownloadCounter proxy = new DownloadCounter(SERVER.getServer().getAddress());
+        TidemarkClient client = TestDatabase.connectClient(proxy.getAddress());
+        ChangeFeed<Memo> feed =
+            ObjectDatabase.open(client, Memo.class).changesSince(startTid, Memo.class)) {
+      List<List<Integer>> batches = new ArrayList<>();
+      long downloadedBytes =
+          proxy.measureDownload(
+              () -> {
+                for (var items = feed.readBatch(); !items.isEmpty(); items = feed.readBatch()) {
+                  batches.add(items.stream().map(FeedWorkTest::getNumber).toList());
+                }
+              });
+
+      assertThat(batches.stream().flatMap(List::stream).toList())
+          .isEqualTo(IntStream.range(0, memoCount).boxed().toList());
+      assertThat(batches.size()).isLessThan(15);
+      assertThat(client.getStatistics().readRequestCount()).isLessThan(100);
+      assertThat(downloadedBytes).isLessThan(11L * memoCount * largeBytes / 10);
+    }
   }
 
   private List<Integer> readByReopening(long startTid) {
