@@ -45,6 +45,7 @@ The simulation's fixed seeds also passed once with every two-phase vote logged. 
 
 ## What remains
 
-- The locks are lost if the repetition takes over 15 s, for example because it uploads large blobs again, or waits behind the agent's limit of 128 votes.
+- The locks are lost if the repetition takes over 15 s, for example because it uploads large blobs again, waits behind the agent's limit of 128 votes,
+  or [does not fit the agent's heap](bugs/bug-1311-repeated-vote-waits-for-heap.md) beside its competitors.
 - A vote of over 16,384 locks is not logged, nor one beyond 65,536 in all.
 - Java's `vote()` is not logged. Its client repeats a lost vote at once, but a competitor can be faster.

@@ -98,6 +98,8 @@ class VoteOptions(NamedTuple):
     logged_locks_id: int = 0
     # When the transaction began, by ``time.monotonic``. The agent recognizes a prompt retry by it.
     start_time: float | None = None
+    # Whether it repeats a lost vote. With logged locks, it then passes commits that fill the heap.
+    is_repetition: bool = False
 
 
 class Commit(NamedTuple):
@@ -258,7 +260,8 @@ class AgentConnection(Transport):
         label, metadata = details.label.encode(), details.metadata
         _check_limit("bytes of user, description and extension", len(metadata), _MAX_METADATA_BYTES)
         locks_id = options.logged_locks_id
-        parts = [_LOGGED_VOTE + _TID.pack(locks_id) if locks_id else _VOTE]
+        logged_fields = _TID.pack(locks_id) + bytes([options.is_repetition])
+        parts = [_LOGGED_VOTE + logged_fields if locks_id else _VOTE]
         parts += [_COUNT.pack(len(label)), label, _COUNT.pack(len(metadata)), metadata]
         parts.append(_COUNT.pack(len(writes)))
         for oid, (read_tid, stored_bytes, referenced_oids, blob_path, is_details) in writes.items():

@@ -383,6 +383,7 @@ class PendingCommit:
             self.undone_tids,
             self._resources.logged_locks_id,
             builder.start_time,
+            is_repetition=self._is_finishing,
         )
         return self._connection.vote(
             self._details,

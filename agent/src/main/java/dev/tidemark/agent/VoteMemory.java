@@ -57,6 +57,7 @@ final class VoteMemory {
     private long countedBytes;
 
     private boolean isComplete;
+    private boolean isRepetition;
     private long waitedNanos;
 
     /**
@@ -66,23 +67,66 @@ final class VoteMemory {
      * @throws UnavailableException if the commit has waited for {@code waitTimeout} in all
      */
     void addBytes(long byteCount) throws InterruptedException {
-      long newBytes = sizeBytes + byteCount;
-      if (newBytes > heapBytes / 5 * 4) {
+      if (sizeBytes + byteCount <= UNLIMITED_BYTES) {
+        sizeBytes += byteCount;
+        return;
+      }
+      checkHeapLimit(byteCount);
+      synchronized (VoteMemory.this) {
+        markIncomplete();
+        awaitRoom(sizeBytes + byteCount - countedBytes);
+        addUnchecked(byteCount);
+      }
+    }
+
+    /**
+     * Adds {@code requiredBytes}, and also {@code optionalBytes} if they fit the shared part. It
+     * never waits or takes the priority, which a slow upload would keep from other commits.
+     *
+     * @return whether it has added {@code optionalBytes}
+     * @throws IllegalArgumentException if the commit cannot fit the heap
+     */
+    boolean addUploadBytes(long requiredBytes, long optionalBytes) {
+      long byteCount = requiredBytes + optionalBytes;
+      if (sizeBytes + byteCount <= UNLIMITED_BYTES) {
+        sizeBytes += byteCount;
+        return true;
+      }
+      checkHeapLimit(requiredBytes);
+      synchronized (VoteMemory.this) {
+        markIncomplete();
+        boolean hasRoom = hasSharedRoom(sizeBytes + byteCount - countedBytes);
+        addUnchecked(hasRoom ? byteCount : requiredBytes);
+        return hasRoom;
+      }
+    }
+
+    /**
+     * Lets the next request use the heap that others leave free. It repeats a lost vote, for whose
+     * logged locks complete commits may be waiting.
+     */
+    void markAsRepetition() {
+      isRepetition = true;
+    }
+
+    private void checkHeapLimit(long byteCount) {
+      if (sizeBytes + byteCount > heapBytes / 5 * 4) {
         throw new IllegalArgumentException(
             "The commit needs over 80%% of the agent's heap of %s MiB; split it, or raise -Xmx in TIDEMARK_JAVA_OPTIONS"
                 .formatted(heapBytes >> 20));
       }
-      if (newBytes > UNLIMITED_BYTES) {
-        synchronized (VoteMemory.this) {
-          if (isComplete) {
-            setCountedBytes(countedBytes, false);
-            VoteMemory.this.notifyAll();
-          }
-          awaitRoom(newBytes - countedBytes);
-          setCountedBytes(newBytes, false);
-        }
+    }
+
+    private void markIncomplete() {
+      if (isComplete) {
+        setCountedBytes(countedBytes, false);
+        VoteMemory.this.notifyAll();
       }
-      sizeBytes = newBytes;
+    }
+
+    private void addUnchecked(long byteCount) {
+      sizeBytes += byteCount;
+      setCountedBytes(sizeBytes, false);
     }
 
     /** States that the commit is read, and will end without more heap. */
@@ -99,6 +143,7 @@ final class VoteMemory {
       boolean isCounted = countedBytes > 0 || waitedNanos > 0;
       sizeBytes = newBytes;
       waitedNanos = 0;
+      isRepetition = false;
       if (isCounted) {
         synchronized (VoteMemory.this) {
           setCountedBytes(Math.min(countedBytes, newBytes), completes);
@@ -135,16 +180,26 @@ final class VoteMemory {
     }
 
     private boolean hasRoom(long byteCount) {
-      boolean isWithinLimit = completeBytes + incompleteBytes + byteCount <= heapBytes / 2;
-      long sharedBytes =
-          incompleteBytes - (priorityCharge == null ? 0 : priorityCharge.countedBytes);
-      if (isWithinLimit && !isPriorityWaiting && sharedBytes + byteCount <= heapBytes / 16) {
+      if (hasSharedRoom(byteCount)) {
         return true;
       }
       if (priorityCharge == null) {
         priorityCharge = this;
       }
-      return equals(priorityCharge) && (isWithinLimit || completeBytes == 0);
+      return equals(priorityCharge) && (isWithinLimit(byteCount) || completeBytes == 0);
+    }
+
+    private boolean hasSharedRoom(long byteCount) {
+      long sharedBytes =
+          incompleteBytes - (priorityCharge == null ? 0 : priorityCharge.countedBytes);
+      return isWithinLimit(byteCount)
+          && (isRepetition || !isPriorityWaiting)
+          && sharedBytes + byteCount <= heapBytes / (isRepetition ? 8 : 16);
+    }
+
+    private boolean isWithinLimit(long byteCount) {
+      long limitBytes = isRepetition ? heapBytes / 8 * 7 : heapBytes / 2;
+      return completeBytes + incompleteBytes + byteCount <= limitBytes;
     }
   }
 }

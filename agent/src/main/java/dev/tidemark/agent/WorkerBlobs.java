@@ -44,19 +44,15 @@ final class WorkerBlobs {
    * Uploads the next {@code sizeBytes} of {@code channel}, and returns the upload's index. It reads
    * all of them even if the upload fails.
    */
-  int receiveUpload(WorkerChannel channel, long sizeBytes)
-      throws IOException, InterruptedException {
+  int receiveUpload(WorkerChannel channel, long sizeBytes) throws IOException {
     if (sizeBytes < 0) {
       throw new ProtocolException("The length of a blob is " + sizeBytes);
     }
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, sizeBytes)];
     long remainingBytes = sizeBytes;
     try {
-      boolean isInline =
-          sizeBytes <= Math.min(MAX_SMALL_BLOB_BYTES, MAX_INLINE_BYTES - uploadedBytes);
-      chargeUpload(VoteMemory.estimateHeapBytes(1, isInline ? sizeBytes : 0));
-      BlobUpload upload =
-          ((BlockingClient) client).startBlobUpload(MAX_INLINE_BYTES - uploadedBytes);
+      long maxInlineBytes = chargeUpload(sizeBytes) ? sizeBytes : 0;
+      BlobUpload upload = ((BlockingClient) client).startBlobUpload(maxInlineBytes);
       uploadedBytes += sizeBytes;
       uploads.add(upload);
       while (remainingBytes > 0) {
@@ -73,14 +69,14 @@ final class WorkerBlobs {
     return uploads.size() - 1;
   }
 
-  /** The next upload may take minutes, during which other commits must be able to grow. */
-  private void chargeUpload(long byteCount) throws InterruptedException {
-    try {
-      charge.addBytes(byteCount);
-      heapBytes += byteCount;
-    } finally {
-      charge.markComplete();
-    }
+  /** Returns whether the blob stays in the heap until the vote, instead of leaving it in chunks. */
+  private boolean chargeUpload(long sizeBytes) {
+    boolean isSmall = sizeBytes <= Math.min(MAX_SMALL_BLOB_BYTES, MAX_INLINE_BYTES - uploadedBytes);
+    long objectBytes = VoteMemory.estimateHeapBytes(1, 0);
+    long dataBytes = VoteMemory.estimateHeapBytes(0, isSmall ? sizeBytes : 0);
+    boolean isInline = charge.addUploadBytes(objectBytes, dataBytes) && isSmall;
+    heapBytes += objectBytes + (isInline ? dataBytes : 0);
+    return isInline;
   }
 
   /** Returns the heap that the uploads keep between two votes. */

@@ -238,8 +238,11 @@ final class WorkerSession implements AutoCloseable {
         vote.setAttemptAge(channel.readCount(Integer.MAX_VALUE));
         yield null;
       }
-      case VOTE -> createReply(Status.OK, vote.receiveVote(0, channel));
-      case LOGGED_VOTE -> createReply(Status.OK, vote.receiveVote(channel.in.readLong(), channel));
+      case VOTE -> createReply(Status.OK, vote.receiveVote(0, false, channel));
+      case LOGGED_VOTE ->
+          createReply(
+              Status.OK,
+              vote.receiveVote(channel.in.readLong(), channel.in.readBoolean(), channel));
       case FINISH -> createReply(vote.finish(Transaction::finish));
       case FINISH_IF_HELD -> createReply(vote.finish(Transaction::finishIfHeld));
       case ABORT -> {

@@ -52,10 +52,13 @@ final class WorkerVote implements AutoCloseable {
   }
 
   /** Votes on the request in {@code channel}, and returns the ID that {@link #finish} commits. */
-  CommitId receiveVote(long newLoggedLocksId, WorkerChannel channel)
+  CommitId receiveVote(long newLoggedLocksId, boolean isRepetition, WorkerChannel channel)
       throws IOException, InterruptedException {
     abortVote();
     loggedLocksId = newLoggedLocksId;
+    if (isRepetition) {
+      charge.markAsRepetition();
+    }
     try {
       return vote(VoteRequest.read(channel, charge));
     } finally {

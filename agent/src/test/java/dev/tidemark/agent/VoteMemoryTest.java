@@ -46,6 +46,32 @@ class VoteMemoryTest {
   }
 
   @Test
+  void uploadsKeepTheirDataOnlyWithinTheSharedPart() throws InterruptedException {
+    assertThat(memory.createCharge().addUploadBytes(400, 6 * MIB)).isTrue();
+    assertThat(memory.createCharge().addUploadBytes(400, 6 * MIB)).isFalse();
+    assertThat(memory.createCharge().addUploadBytes(400, 3 * MIB)).isTrue();
+
+    // No upload has the priority, or counts as a commit that will soon end.
+    addCharge(120 * MIB);
+  }
+
+  @Test
+  void repetitionPassesCompleteCommitsWithinTheHeap() throws InterruptedException {
+    addCharge(120 * MIB).markComplete();
+    VoteMemory.Charge priorityHolder = memory.createCharge();
+    assertThatThrownBy(() -> priorityHolder.addBytes(2 * MIB))
+        .isInstanceOf(UnavailableException.class);
+
+    VoteMemory.Charge repetition = memory.createCharge();
+    repetition.markAsRepetition();
+    repetition.addBytes(20 * MIB);
+    assertThatThrownBy(() -> repetition.addBytes(1)).isInstanceOf(UnavailableException.class);
+
+    repetition.releaseAbove(0);
+    assertThatThrownBy(() -> repetition.addBytes(2 * MIB)).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
   void commitThatCannotFitIsRefused() {
     assertThatThrownBy(() -> addCharge(129 * MIB))
         .isInstanceOf(IllegalArgumentException.class)
