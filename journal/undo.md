@@ -53,7 +53,7 @@ The manual undoes a batch that exceeds one commit in parts, newest first. That f
 | **Both the record and the values** | No format change. A refusal reads the conflicting objects once more |
 
 A commit after the last undone one is *reversed* if it is an undo that is still in effect and names only such commits, or if such an undo names it. It is no conflict for an
-object or key that equals its state at the last undone commit, nor for a reference that nothing which it wrote still holds. Values are compared first, so the change log is read only
+object or key that equals its state at the last undone commit, nor for a reference that nothing which it or its undo wrote still holds. A write of the target counts as an added reference ([bug 1330](bugs/bug-1330-undo-deletes-linked-object.md)). Values are compared first, so the change log is read only
 for objects that are unchanged. An undo that only removed a reference matches no filter, so that case reads the whole log since the batch.
 
 **Limits.** A reversed commit *between* the selected ones is still a conflict. So is an object whose type the newer part changed, since its undo adds a former type to the header.

@@ -205,6 +205,26 @@ final class UndoTest {
     assertRefused("added references", List.of(target), creationTid);
   }
 
+  /** The record of neither undo lists the target: one stores it, and one moves the reference. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReferenceThatTheRecordOfALaterUndoOmits(boolean movesReference) {
+    Ref<Note> source = createNote("source");
+    Ref<Note> target = createNote("target");
+    long creationTid = database.getClient().getLastTid();
+    Note link = new Note("linked", List.of(target));
+    long editTid =
+        commit(
+            tx -> tx.set(movesReference ? source : target, movesReference ? link : new Note("")));
+    commit(
+        tx -> {
+          tx.undoCommits(editTid);
+          var _ = tx.create(link);
+        });
+
+    assertRefused("added references", List.of(target), creationTid);
+  }
+
   @Test
   void neverLeavesOrRestoresAReferenceToADeletedObject() {
     Ref<Note> source = createNote("source");

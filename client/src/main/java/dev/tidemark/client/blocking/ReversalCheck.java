@@ -67,7 +67,7 @@ final class ReversalCheck {
           this::addHolder);
       writeSet.maps().forEach(this::visitEntries);
     }
-    unreferencedOids.forEach(plan::addUnreferencedObject);
+    plan.setUnreferencedObjects(unreferencedOids);
   }
 
   private boolean isUnchanged(MapUndo undo) {

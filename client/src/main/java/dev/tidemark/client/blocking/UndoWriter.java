@@ -97,6 +97,7 @@ final class UndoWriter {
   }
 
   private void checkReversals(UndoPlan plan) {
+    plan.addReversedWritersAsLinks();
     long[] linkTids = plan.listLaterLinkTids();
     if (linkTids.length == 0 && plan.listReversedMaps().isEmpty()) {
       return;
@@ -106,9 +107,14 @@ final class UndoWriter {
       ReversalCheck check = new ReversalCheck(plan, batchEnd, present);
       check.checkMaps();
       check.checkReferences(new NamedCommits(reader, linkTids));
+      UndoPlan.Scan scan = plan.createUndoScan(transaction.getSnapshotTid());
+      if (scan.afterTid() < scan.maxTid()) {
+        reader
+            .streamForward(scan.afterTid(), scan.maxTid(), scan.filter())
+            .forEach(plan::addLaterUndo);
+        check.checkReferences(new NamedCommits(reader, plan.listLaterLinkTids()));
+      }
     }
-    UndoPlan.Scan scan = plan.createUndoScan(transaction.getSnapshotTid());
-    reader.streamForward(scan.afterTid(), scan.maxTid(), scan.filter()).forEach(plan::addLaterUndo);
   }
 
   /** Loads {@code oids} in batches of bounded size. */

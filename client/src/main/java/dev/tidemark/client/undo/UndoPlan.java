@@ -35,8 +35,10 @@ import java.util.stream.LongStream;
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createInterleavedScan}.
  *   <li>{@link #addObject} takes the current and the restored state of each object.
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createLaterScan}.
- *   <li>{@link #addUnchangedMap} and {@link #addUnreferencedObject} take what the data shows.
- *   <li>{@link #addLaterUndo} takes the commits of {@link #createUndoScan}.
+ *   <li>After {@link #addReversedWritersAsLinks}, {@link #addUnchangedMap} and {@link
+ *       #setUnreferencedObjects} take what the data shows.
+ *   <li>{@link #addLaterUndo} takes the commits of {@link #createUndoScan}. If there are any, the
+ *       references are checked again.
  *   <li>{@link #checkNoConflict}. The vote covers the commits after the snapshot.
  * </ol>
  *
@@ -260,23 +262,40 @@ public final class UndoPlan {
     unchangedOids.add(map.getHandle().rootOid());
   }
 
+  /**
+   * Counts the reversed writers of each object that the undo deletes as having added a reference to
+   * it. A commit's record omits the targets that the commit stores.
+   */
+  public void addReversedWritersAsLinks() {
+    for (Long2ObjectMap.Entry<LongList> entry : laterWriteTidsByOid.long2ObjectEntrySet()) {
+      if (deletedOids.contains(entry.getLongKey())
+          && reversedCommits.containsAll(entry.getValue())) {
+        laterLinkTidsByOid
+            .computeIfAbsent(entry.getLongKey(), _ -> new LongArrayList())
+            .addAll(entry.getValue());
+      }
+    }
+  }
+
   /** Returns the objects that the undo deletes, to which later commits added references. */
   public long[] listLaterLinkedOids() {
     return laterLinkTidsByOid.keySet().toLongArray();
   }
 
-  /** Returns those commits, in ascending order. */
+  /**
+   * Returns those commits and their undos, which may have moved a reference, in ascending order.
+   */
   public long[] listLaterLinkTids() {
-    return laterLinkTidsByOid.values().stream()
-        .flatMapToLong(LongList::longStream)
-        .sorted()
-        .distinct()
-        .toArray();
+    LongSortedSet tids = new LongRBTreeSet();
+    laterLinkTidsByOid.values().forEach(tids::addAll);
+    reversedCommits.addUndoTids(tids);
+    return tids.toLongArray();
   }
 
-  /** Takes an object to which nothing that those commits wrote refers after the undo. */
-  public void addUnreferencedObject(long oid) {
-    unreferencedOids.add(oid);
+  /** Takes the objects to which nothing that those commits wrote refers after the undo. */
+  public void setUnreferencedObjects(LongSet oids) {
+    unreferencedOids.clear();
+    unreferencedOids.addAll(oids);
   }
 
   /** No filter selects an undo that only removes a reference, so this scan reads every commit. */

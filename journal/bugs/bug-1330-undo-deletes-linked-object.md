@@ -1,0 +1,7 @@
+# Bug 1330: an undo deleted an object to which a later commit referred
+
+- **Found by:** a model's independent test of the fix for [bug 941](bug-941-undo-in-parts.md), which caused it. No release had it.
+- **Symptom:** One transaction undid an article's edit and stored an audit record that referred to the article. The undo of the article's creation was then saved, and the reference dangled.
+- **Cause:** A commit's record omits a target that the commit stores, and a reference that it only moves. The write had been a conflict, but is none once it is reversed.
+- **Fix:** The check of references also reads what the reversed writers of a deleted object wrote, and what the undos of all those commits wrote.
+- **Test:** `UndoTest.refusesAReferenceThatTheRecordOfALaterUndoOmits`.
