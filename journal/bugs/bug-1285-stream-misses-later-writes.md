@@ -7,3 +7,4 @@
 - **Rejected:** Reopening after every write costs a round trip for each member of a loop that deletes or updates what it reads. A query for each written position costs one for each of many insertions ahead of the cursor.
 - **Cost:** None in a read-only transaction. A loop that writes the next entry at every step takes a round trip for each, and sorts the transaction's unread operations each time. This was not timed.
 - **Tests:** `CombinedQueryTest.streamShowsLaterWritesOfEntriesThatItHasNotReached` compares each step of six queries, in both orders, with a new query. `deletesOfEntriesThatAStreamHasReturnedTakeNoFurtherRequest` counts requests.
+- **Effect on programs of 0.4** (bug 1334, found by a model's independent test): a loop that moves entries ahead of such a stream now gets them again, as with any other stream. `upgrading.md` has the step.
