@@ -40,7 +40,8 @@ public interface MapReader {
   /**
    * Returns a lazy cursor with one entry for each of {@code suffixes} that follows one of {@code
    * prefixes}, and also a prefix of each of {@code filters}. It is the entry of the lowest prefix,
-   * and entries are in the order of their suffixes. A server evaluates that.
+   * and entries are in the order of their suffixes. A server evaluates that, with the operations
+   * that the transaction has now.
    *
    * @param filters at most 31
    */
@@ -53,7 +54,7 @@ public interface MapReader {
 
   /**
    * Returns a lazy cursor over the first entry in {@code keys} of each of {@code prefixes}. A
-   * server evaluates that.
+   * server evaluates that, with the operations that the transaction has now.
    */
   EntryCursor openFirstEntries(
       PrefixSet prefixes, KeyInterval keys, boolean descending, FetchHint hint);

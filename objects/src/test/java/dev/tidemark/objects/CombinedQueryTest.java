@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.ConflictException;
 import dev.tidemark.client.Isolation;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
@@ -17,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The round trips, read checks and refusals of what {@link QueryModelTest} checks for results. */
 class CombinedQueryTest {
@@ -282,74 +279,19 @@ class CombinedQueryTest {
     }
   }
 
-  /** Each step of a stream must return the first entry of a new query after the previous one. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void streamShowsLaterWritesOfEntriesThatItHasNotReached(boolean descending) {
-    insertPosts(posts, 300);
-    List<String> slugs = IntStream.range(0, 400).mapToObj(number -> "s" + number).toList();
-    List<Function<ObjectSnapshot, IndexQuery<Post, ?, Void>>> queries =
-        List.of(
-            tx -> posts.select(tx, BY_WORD).startingWith("c1"),
-            tx -> posts.select(tx, BY_WORD).withAllKeys(List.of("tide", "a1")),
-            tx -> posts.select(tx, BY_WORD).withBothKeys("tide", "a1"),
-            tx -> posts.select(tx, BY_AUTHOR).withAnyKey(List.of(1L, 3L)),
-            tx -> posts.select(tx, BY_SLUG).withAnyKey(slugs.subList(250, 350)),
-            tx -> selectSectionAndAuthor(posts, tx));
-    Random random = new Random(1);
-    for (var select : queries) {
-      try (ObjectTransaction tx = database.beginLatest()) {
-        IndexQuery<Post, ?, Void> query =
-            descending ? select.apply(tx).descending() : select.apply(tx);
-        assertStreamFollowsWrites(
-            query, () -> writeRandomPost(tx, slugs.get(random.nextInt(slugs.size())), random));
-      }
-    }
-  }
-
-  private static <K> void assertStreamFollowsWrites(
-      IndexQuery<Post, K, Void> query, Runnable write) {
-    Iterator<IndexEntry<Post, K>> entries = query.streamEntries().iterator();
-    for (IndexQuery<Post, K, Void> rest = query; ; ) {
-      IntStream.range(0, 3).forEach(_ -> write.run());
-      List<IndexEntry<Post, K>> expected = rest.limit(1).listEntries();
-      assertThat(entries.hasNext()).isEqualTo(!expected.isEmpty());
-      if (expected.isEmpty()) {
-        return;
-      }
-      assertThat(entries.next().stored.key()).isEqualTo(expected.getFirst().stored.key());
-      rest = query.after(expected.getFirst());
-    }
-  }
-
-  private void writeRandomPost(ObjectTransaction tx, String slug, Random random) {
-    String text = "tide a%s c%s".formatted(random.nextInt(3), random.nextInt(300));
-    Post post =
-        new Post(slug, "x" + random.nextInt(2), random.nextInt(5), random.nextInt(300), text);
-    Optional<Member<Post>> existing = posts.find(tx, BY_SLUG, slug);
-    if (existing.isEmpty()) {
-      posts.insert(tx, post);
-    } else if (random.nextBoolean()) {
-      tx.set(existing.get().reference(), post);
-    } else {
-      tx.delete(existing.get().reference());
-    }
-  }
-
   @Test
-  void deletesOfEntriesThatAStreamHasReturnedTakeNoFurtherRequest() {
-    insertPosts(posts, 100);
+  void updateLoopOverAUnionMeetsEachMemberOnce() {
+    insertPosts(posts, 10);
     try (ObjectTransaction tx = database.beginLatest()) {
-      IndexQuery<Post, String, Void> query = posts.select(tx, BY_WORD).startingWith("c");
-      assertThat(query.listValues()).hasSize(100);
-      Iterator<IndexEntry<Post, String>> entries = query.streamEntries().iterator();
-      tx.delete(entries.next().getReference());
-      long requestCount = database.getClient().getStatistics().readRequestCount();
-
-      entries.forEachRemaining(entry -> tx.delete(entry.getReference()));
-
-      assertThat(database.getClient().getStatistics().readRequestCount()).isEqualTo(requestCount);
-      assertThat(query.listEntries()).isEmpty();
+      int updateCount = 0;
+      var entries = posts.select(tx, BY_SECTION).withAnyKey(List.of("x0", "x1")).streamEntries();
+      for (var entry : (Iterable<IndexEntry<Post, String>>) entries.limit(100)::iterator) {
+        tx.update(
+            entry.getReference(),
+            old -> new Post(old.slug(), old.section(), old.author(), old.day() + 30, old.text()));
+        updateCount++;
+      }
+      assertThat(updateCount).isEqualTo(10);
     }
   }
 

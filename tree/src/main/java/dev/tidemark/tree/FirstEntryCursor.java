@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FirstEntryCursor implements EntryCursor {
   private final QueryTerm term;
-  private final CursorProgress progress;
+  private final KeyInterval keys;
   private final boolean descending;
   private final PageSource pages;
 
@@ -30,19 +30,21 @@ public final class FirstEntryCursor implements EntryCursor {
   private final Queue<TreeEntry> entries = new ArrayDeque<>();
   private KeyInterval unread;
   private byte @Nullable [] lastPrefix;
+  private byte @Nullable [] lastKey;
+  private boolean finished;
 
   public FirstEntryCursor(
       TermSource source, KeyInterval keys, boolean descending, PageSource pages) {
-    progress = new CursorProgress(keys, descending);
+    this.keys = keys;
     this.descending = descending;
     this.pages = pages;
     term = source.createTerm();
-    operations = createQueue(source.listOperations(() -> listIntervals(source, keys)));
+    operations = createQueue(source.listOperations(() -> listIntervals(keys)));
     listedPrefixes =
         createQueue(term.prefixes() instanceof Listed listed ? listed.prefixes() : List.of());
     unread = keys;
     dropReadKeys();
-    progress.trackReads(source, interval -> listIntervals(source, interval));
+    source.trackReads(this::listReadIntervals);
   }
 
   @Override
@@ -51,8 +53,8 @@ public final class FirstEntryCursor implements EntryCursor {
       fetchEntries();
     }
     TreeEntry entry = entries.poll();
-    progress.finished = entry == null;
-    progress.lastKey = entry == null ? progress.lastKey : entry.key();
+    finished = entry == null;
+    lastKey = entry == null ? lastKey : entry.key();
     return entry;
   }
 
@@ -131,8 +133,15 @@ public final class FirstEntryCursor implements EntryCursor {
     }
   }
 
-  private static List<KeyInterval> listIntervals(TermSource source, KeyInterval interval) {
-    return source.prefixes().listIntervals(KeyInterval.ALL).stream()
+  private List<KeyInterval> listReadIntervals() {
+    if (finished) {
+      return listIntervals(keys);
+    }
+    return lastKey == null ? List.of() : listIntervals(keys.getPartThrough(lastKey, descending));
+  }
+
+  private List<KeyInterval> listIntervals(KeyInterval interval) {
+    return term.prefixes().listIntervals(KeyInterval.ALL).stream()
         .map(interval::intersect)
         .toList();
   }

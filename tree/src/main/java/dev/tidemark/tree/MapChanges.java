@@ -54,9 +54,6 @@ public final class MapChanges {
   /** Holds all operations instead of {@link #operations}, until one is read or is no put. */
   private @Nullable PutBuffer puts;
 
-  /** Null before the first {@link #trackWrites}. */
-  private @Nullable List<byte @Nullable []> writtenKeys;
-
   private boolean hasFaultyRead;
 
   public MapChanges(int maxNodeBytes) {
@@ -148,7 +145,6 @@ public final class MapChanges {
             : newAction;
     puts = null;
     operations.clear();
-    recordWrite(null);
     sizeBytes = 0;
   }
 
@@ -167,7 +163,6 @@ public final class MapChanges {
       NodeLimits.checkEntry(entry, maxNodeBytes);
       puts = puts == null ? new PutBuffer() : puts;
       puts.addEntry(entry);
-      recordWrite(entry.key());
       sizeBytes = puts.getSizeBytes();
     } else {
       addOperation(new Operation(Kind.PUT, entry));
@@ -228,23 +223,6 @@ public final class MapChanges {
   /** Registers a cursor, which adds the intervals on which the entries that it returned depend. */
   void trackReadIntervals(Consumer<List<KeyInterval>> cursor) {
     cursors.add(cursor);
-  }
-
-  /**
-   * Returns a growing list of the keys that are written after the first call, in that order. Null
-   * stands for a {@link #reset}.
-   */
-  List<byte @Nullable []> trackWrites() {
-    if (writtenKeys == null) {
-      writtenKeys = new ArrayList<>();
-    }
-    return writtenKeys;
-  }
-
-  private void recordWrite(byte @Nullable [] key) {
-    if (writtenKeys != null) {
-      writtenKeys.add(key);
-    }
   }
 
   /** Returns the operations on the keys of {@code interval}, in ascending order. */
@@ -369,7 +347,6 @@ public final class MapChanges {
   private void addOperation(Operation operation) {
     NodeLimits.checkEntry(operation.entry(), maxNodeBytes);
     Operation replaced = getOperations().put(operation.entry().key(), operation);
-    recordWrite(operation.entry().key());
     sizeBytes += operation.entry().getSizeBytes();
     sizeBytes += replaced == null ? 1 : -replaced.entry().getSizeBytes();
   }

@@ -13,8 +13,6 @@ public sealed interface PrefixSet {
   /** Returns ascending, disjoint intervals that have at least its keys with {@code suffixes}. */
   List<KeyInterval> listIntervals(KeyInterval suffixes);
 
-  boolean containsKey(byte[] key);
-
   /** Returns the prefix of {@code key}, which is in one of {@link #listIntervals}. */
   byte[] getPrefix(byte[] key);
 
@@ -48,11 +46,6 @@ public sealed interface PrefixSet {
     @Override
     public byte[] getPrefix(byte[] key) {
       return prefixes.get(Math.max(0, countBelow(KeyInterval.createSuccessor(key)) - 1));
-    }
-
-    @Override
-    public boolean containsKey(byte[] key) {
-      return !prefixes.isEmpty() && KeyInterval.ofPrefix(getPrefix(key)).contains(key);
     }
 
     @Override
@@ -100,11 +93,6 @@ public sealed interface PrefixSet {
         throw new MalformedTreeException("a key lacks the elements " + elementTypes);
       }
       return Arrays.copyOf(key, length);
-    }
-
-    @Override
-    public boolean containsKey(byte[] key) {
-      return keys.contains(key);
     }
 
     @Override

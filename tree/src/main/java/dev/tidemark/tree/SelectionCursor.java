@@ -32,7 +32,8 @@ public final class SelectionCursor implements EntryCursor {
   /** The entries are those of the first, whose suffixes all others have. */
   private List<PartUnion> unions;
 
-  private final CursorProgress progress;
+  private byte @Nullable [] lastSuffix;
+  private boolean finished;
 
   public SelectionCursor(
       List<TermSource> sources, KeyInterval suffixes, boolean descending, PageSource pages) {
@@ -44,7 +45,6 @@ public final class SelectionCursor implements EntryCursor {
     this.descending = descending;
     this.pages = pages;
     this.suffixes = suffixes;
-    progress = new CursorProgress(suffixes, descending);
     for (int termIndex = 0; termIndex < sources.size(); termIndex++) {
       TermSource source = sources.get(termIndex);
       PrefixSet prefixes = source.prefixes();
@@ -56,7 +56,7 @@ public final class SelectionCursor implements EntryCursor {
           writes.add(new Write(termIndex, prefix, suffix, operation));
         }
       }
-      progress.trackReads(source, prefixes::listIntervals);
+      source.trackReads(() -> listReadIntervals(prefixes));
     }
     writes.sort(
         (first, second) -> KeyInterval.compareKeys(first.suffix(), second.suffix(), descending));
@@ -66,15 +66,15 @@ public final class SelectionCursor implements EntryCursor {
 
   @Override
   public @Nullable TreeEntry readNext() {
-    if (!progress.finished && !unions.getFirst().tryFillParts()) {
+    if (!finished && !unions.getFirst().tryFillParts()) {
       unions = openSeparateUnions();
     }
-    byte[] suffix = progress.finished ? null : findCommonSuffix();
+    byte[] suffix = finished ? null : findCommonSuffix();
     if (suffix == null) {
-      progress.finished = true;
+      finished = true;
       return null;
     }
-    progress.lastKey = suffix;
+    lastSuffix = suffix;
     return unions.getFirst().takeEntry(suffix);
   }
 
@@ -118,7 +118,7 @@ public final class SelectionCursor implements EntryCursor {
             .boxed()
             .toList();
     KeyInterval unread =
-        progress.lastKey == null ? suffixes : suffixes.getRemainder(progress.lastKey, descending);
+        lastSuffix == null ? suffixes : suffixes.getRemainder(lastSuffix, descending);
     List<Write> unionWrites = new ArrayList<>();
     for (Write write : writes) {
       int index = termIndexes.indexOf(write.termIndex());
@@ -132,6 +132,15 @@ public final class SelectionCursor implements EntryCursor {
         unread,
         descending,
         new CandidatePages());
+  }
+
+  private List<KeyInterval> listReadIntervals(PrefixSet prefixes) {
+    if (finished) {
+      return prefixes.listIntervals(suffixes);
+    }
+    return lastSuffix == null
+        ? List.of()
+        : prefixes.listIntervals(suffixes.getPartThrough(lastSuffix, descending));
   }
 
   /** The pages of one separate union. They grow with what it has read. */

@@ -37,11 +37,6 @@ public record TermSource(long rootOid, PrefixSet prefixes, @Nullable MapChanges 
     return operations;
   }
 
-  /** See {@link MapChanges#trackWrites}. */
-  List<byte @Nullable []> trackWrites() {
-    return changes == null ? List.of() : changes.trackWrites();
-  }
-
   /** Has a serializable commit check the intervals that {@code readIntervals} gives then. */
   void trackReads(Supplier<List<KeyInterval>> readIntervals) {
     if (changes != null) {

@@ -5,13 +5,14 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapReader;
 import dev.tidemark.client.TidemarkException;
 import dev.tidemark.tree.EntryCursor;
+import dev.tidemark.tree.FirstEntryCursor;
 import dev.tidemark.tree.KeyIntersection;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.MalformedTreeException;
 import dev.tidemark.tree.MapChanges;
 import dev.tidemark.tree.NodeLimits;
 import dev.tidemark.tree.PrefixSet;
-import dev.tidemark.tree.ReopeningCursor;
+import dev.tidemark.tree.SelectionCursor;
 import dev.tidemark.tree.TermSource;
 import dev.tidemark.tree.TreeChecker;
 import dev.tidemark.tree.TreeEntry;
@@ -87,9 +88,7 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
       KeyInterval interval = suffixes.truncateBounds().createCopy();
       return wrapCursor(
           new ServerQuery(
-              stored,
-              hint,
-              pages -> ReopeningCursor.openSelection(sources, interval, descending, pages)));
+              stored, hint, pages -> new SelectionCursor(sources, interval, descending, pages)));
     }
   }
 
@@ -101,9 +100,7 @@ sealed class SnapshotMapReader implements MapReader permits BufferedMapWriter {
       KeyInterval interval = keys.truncateBounds().createCopy();
       return wrapCursor(
           new ServerQuery(
-              stored,
-              hint,
-              pages -> ReopeningCursor.openFirstEntries(source, interval, descending, pages)));
+              stored, hint, pages -> new FirstEntryCursor(source, interval, descending, pages)));
     }
   }
 
