@@ -72,7 +72,7 @@ class OverloadedLeaderTest {
   void followerWithTheOnlyLateLinkIsDegraded(int bytes, int firstMillis, int secondMillis) {
     entryBytes = bytes;
     setRequestDelays(firstMillis, secondMillis);
-    runLoad(ELECTION_TIMEOUT.multipliedBy(8));
+    runLoad(ELECTION_TIMEOUT.multipliedBy(6));
 
     assertThat(degradedNodes).containsExactly(followers.getLast());
     assertThat(ledTerms).hasSize(1);
@@ -82,7 +82,7 @@ class OverloadedLeaderTest {
   void followerThatAppliesSlowlyIsDegradedBesideAHeavyJob() {
     commonLagCount = Duration.ofMillis(160).dividedBy(ENTRY_INTERVAL);
     lagCountsByNode.put(followers.getLast(), Duration.ofSeconds(1).dividedBy(ENTRY_INTERVAL));
-    runLoad(ELECTION_TIMEOUT.multipliedBy(8));
+    runLoad(ELECTION_TIMEOUT.multipliedBy(6));
 
     assertThat(degradedNodes).containsExactly(followers.getLast());
   }
@@ -90,9 +90,11 @@ class OverloadedLeaderTest {
   @Test
   void leaderWithLateLinksHandsOver() {
     setRequestDelays(250, 250);
-    runLoad(ELECTION_TIMEOUT.multipliedBy(15));
+    runLoad(ELECTION_TIMEOUT.multipliedBy(6));
+    assertThat(ledTerms).hasSize(2);
 
-    assertThat(ledTerms).hasSizeGreaterThan(1);
+    runLoad(ELECTION_TIMEOUT.multipliedBy(30));
+    assertThat(ledTerms).hasSize(2);
   }
 
   @Test
