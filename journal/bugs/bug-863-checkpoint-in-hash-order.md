@@ -6,5 +6,5 @@
   took quadratic time. A header whose estimate is too low had the same effect.
 - **Fix:** An entry is skipped if the slots up to its home slot have their share of the capacity, plus 64 entries. Reused entries get 128, so
   they are preferred. The rule needs no correct estimate.
-- **Cost:** A cache that restarts at its entry limit may lose some entries: under 1% of 40,000 in the test.
+- **Cost:** A cache that restarted at its entry limit lost some entries, which became [bug 1321](bug-1321-full-index-restart.md).
 - **Test:** `RangeIndexTest.checkpointIsReadWithoutALongCluster`. The original case connects in 0.3 s, with 1,000,000 entries.

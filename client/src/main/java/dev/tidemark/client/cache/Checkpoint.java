@@ -99,6 +99,7 @@ record Checkpoint(
       return null;
     }
     index.ensureCapacity(checkpoint.entryCount + checkpoint.entryCount / 8L);
+    boolean keepsAllEntries = index.fitsAtLimit(checkpoint.entryCount);
     for (ByteBuffer block = readBlock(input, crc);
         block.hasRemaining();
         block = readBlock(input, crc)) {
@@ -109,9 +110,12 @@ record Checkpoint(
         long endTid = tidCount == 0 ? Version.OPEN : startTid + tidCount;
         IndexEntry entry = new IndexEntry(oid, startTid, endTid, Varints.get(block));
         int frequency = (int) Varints.get(block);
-        if (index.tryPutInHashOrder(entry, entry.isOpen() && frequency > 1)) {
-          sketch.setFrequency(oid, frequency);
+        if (keepsAllEntries) {
+          index.put(entry);
+        } else if (!index.tryPutInHashOrder(entry, entry.isOpen() && frequency > 1)) {
+          continue;
         }
+        sketch.setFrequency(oid, frequency);
       }
     }
     return checkpoint;

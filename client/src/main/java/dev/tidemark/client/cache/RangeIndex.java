@@ -85,6 +85,14 @@ final class RangeIndex {
   }
 
   /**
+   * Returns whether the table has its largest size, and {@code entryCount} entries fit. It then
+   * holds all entries of any index with the same limit, however unevenly eviction has left them.
+   */
+  boolean fitsAtLimit(int entryCount) {
+    return entryCapacity == maxEntryCount && entryCount <= maxEntryCount;
+  }
+
+  /**
    * Adds the next entry of another table's slots, unless the slots up to its home slot have their
    * share of the capacity. More entries than fit would otherwise form one cluster at the table's
    * start, which each {@link #put} probes to its end.

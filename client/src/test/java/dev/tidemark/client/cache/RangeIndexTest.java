@@ -76,7 +76,7 @@ final class RangeIndexTest {
   /** Each insertion probes its cluster, so the longest one bounds the time of the recovery. */
   @ParameterizedTest
   @CsvSource({
-    "40000, 40000, 39700",
+    "40000, 40000, 40000",
     "20000, 40000, 19900",
     "40000, 20000, 22000",
     "80000, 40000, 40000"
