@@ -31,6 +31,19 @@ An exception that leaves an upcall ends the JVM, which needed four precautions:
   knowledge of the JDK; no crash was seen without them.
 - Without the heap or the stack for a pin, the task runs unpinned.
 
+## One carrier is never pinned
+
+The first version pinned without a limit. A pinned thread that waited for the logger's lock, behind an unmounted virtual thread, then
+kept the carrier that this thread needed ([bug 1320](bugs/bug-1320-pinned-last-carrier.md)).
+
+| Option | Result |
+|---|---|
+| Pass log messages to a platform thread | Not built. It covers one kind of lock, and every new log call would have to follow it |
+| Run unpinned on the last carrier | Not built. It restores bug 860 |
+| **Pin at most all carriers but one** | Chosen. A caller beyond the limit queues its task for the lock's holder or the event loop, and parks for its reply |
+
+Such a caller wakes the event loop while it is not pinned, so `EpollPoller.wakeUp` has a `SpinLock` instead of a monitor.
+
 ## Cost
 
 A pin takes 0.32 µs, and a miss or a commit needs two. The first `connect()` of a JVM takes 18 ms more. Platform threads pay nothing else.
@@ -42,11 +55,21 @@ A pin takes 0.32 µs, and a miss or a commit needs two. The first `connect()` of
 | Hit | 0.4, 0.4, 0.7 | 0.4, 0.7, 0.6 |
 | Commit | 134, 112, 226 | 150, 252, 205 |
 
+With one carrier, every request passes to the event loop. The same experiment with `-Djdk.virtualThreadScheduler.parallelism`:
+
+| CPU time, µs | bc565ad8, one carrier | Limited pins, one carrier | Limited pins, three carriers |
+|---|---|---|---|
+| Miss | 29.2, 29.1, 28.1 | 36.7, 36.5, 29.8 | 19.0, 20.0, 19.6 |
+| Commit | 219, 177, 115 | 222, 148, 228 | 202, 222, 224 |
+
 ## What remains
 
 Locks outside the client can still have an unmounted waiter in front: that of the application's logger, when the session logs a
 disconnection, and the bins of a `ConcurrentHashMap`, such as that of `SnapshotPins`. That needs three threads at one lock at
-the moment at which all carriers become busy, and was not seen.
+the moment at which all carriers become busy, and was not seen. It lasts until a carrier is free.
+
+The limit counts the pins of one copy of the library, against the parallelism that the system properties give. It does not see a
+second copy in another class loader, the application's own pins, or a later `VirtualThreadSchedulerMXBean.setParallelism`.
 
 ## Full heaps
 

@@ -34,6 +34,14 @@ public final class SerialExecutor implements Executor {
     runQueuedTasks();
   }
 
+  /** Queues {@code task} for the lock's holder, or for the overflow executor if there is none. */
+  public void executeOnOtherThread(Runnable task) {
+    tasks.add(task);
+    if (holder.get() == null) {
+      overflowExecutor.execute(this::runQueuedTasks);
+    }
+  }
+
   /**
    * Runs {@code task} now, ahead of queued ones, unless the lock is taken. Returns whether it ran.
    */

@@ -7,6 +7,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * scheduler's lock stops that scheduler until a carrier is free, and any monitor can unmount it.
  * The JVM pins a thread with a native frame on its stack, so the task runs in an upcall
  * (journal/pinned-callers.md). Thread-safe.
+ *
+ * <p>A pinned task may wait for an unmounted virtual thread, such as one ahead of it at a logger's
+ * lock. That thread needs a carrier, so one carrier is never pinned.
  *
  * <p>An exception that leaves an upcall ends the JVM. So nothing between the native frame and the
  * handler in {@link Call#run} may need heap, and the stack for those frames is probed first.
@@ -23,6 +27,7 @@ final class CarrierPinning {
   /** The JDK generates code for a method handle at its 128th call, which needs heap. */
   private static final int WARM_UP_CALL_COUNT = 256;
 
+  private static final AtomicInteger PINNED_THREAD_COUNT = new AtomicInteger();
   private static final ThreadLocal<@Nullable Runnable> CURRENT_CALL = new ThreadLocal<>();
   private static final MethodHandle DOWNCALL;
 
@@ -58,8 +63,22 @@ final class CarrierPinning {
 
   private CarrierPinning() {}
 
+  /** Runs {@code task} pinned, unless that would pin the last carrier. Returns whether it ran. */
+  static boolean tryRunPinned(Runnable task) {
+    int pinnedThreadCount = PINNED_THREAD_COUNT.incrementAndGet();
+    try {
+      if (pinnedThreadCount >= CpuBudget.CARRIER_COUNT) {
+        return false;
+      }
+      runPinned(task);
+      return true;
+    } finally {
+      PINNED_THREAD_COUNT.decrementAndGet();
+    }
+  }
+
   /** Runs {@code task} once, and unpinned only if the heap or the stack is too full for the pin. */
-  static void runPinned(Runnable task) {
+  private static void runPinned(Runnable task) {
     Call call = null;
     try {
       StackProbe.checkUpcallHeadroom();

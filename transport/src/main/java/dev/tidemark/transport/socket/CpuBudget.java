@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CpuBudget {
   private static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int CARRIER_COUNT =
-      Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT);
+
+  /** The parallelism of the JDK's virtual thread scheduler, computed as the JDK does. */
+  static final int CARRIER_COUNT =
+      Math.min(
+          Integer.getInteger("jdk.virtualThreadScheduler.parallelism", CPU_COUNT),
+          Integer.getInteger("jdk.virtualThreadScheduler.maxPoolSize", Integer.MAX_VALUE));
 
   /**
    * A caller that waits on a CPU saves a wake-up, but many of them take the CPUs and the carriers

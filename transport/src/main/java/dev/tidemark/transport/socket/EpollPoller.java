@@ -3,6 +3,7 @@ package dev.tidemark.transport.socket;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tidemark.base.concurrent.SpinLock;
 import dev.tidemark.transport.socket.Libc.Function;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -41,9 +42,14 @@ final class EpollPoller implements Poller {
   private final MemorySegment events = Arena.ofAuto().allocate(MAX_EVENT_COUNT * EVENT_BYTES, 8);
   private final MemorySegment wakeUpCount = Arena.ofAuto().allocate(JAVA_LONG);
 
-  // Guarded by this object's monitor.
+  /** An unpinned virtual thread could be unmounted at a monitor, which would delay the wake-up. */
+  private final SpinLock wakeUpLock = new SpinLock();
+
+  // Guarded by wakeUpLock.
   private final Libc wakeUpLibc = new Libc();
   private final MemorySegment wakeUpIncrement = Arena.ofAuto().allocateFrom(JAVA_LONG, 1);
+
+  /** Written under both wakeUpLock and this object's monitor. */
   private boolean closed;
 
   EpollPoller() throws IOException {
@@ -104,17 +110,24 @@ final class EpollPoller implements Poller {
   }
 
   @Override
-  public synchronized void wakeUp() {
-    if (!closed) {
-      wakeUpLibc.call(
-          Function.WRITE, wakeUpDescriptor, wakeUpIncrement.address(), Long.BYTES, 0, 0);
+  public void wakeUp() {
+    wakeUpLock.lock();
+    try {
+      if (!closed) {
+        wakeUpLibc.call(
+            Function.WRITE, wakeUpDescriptor, wakeUpIncrement.address(), Long.BYTES, 0, 0);
+      }
+    } finally {
+      wakeUpLock.unlock();
     }
   }
 
   @Override
   public synchronized void close() {
     if (!closed) {
+      wakeUpLock.lock();
       closed = true;
+      wakeUpLock.unlock();
       // The sockets close first, so that none of them uses a reassigned descriptor number.
       sockets.values().forEach(EpollSocket::close);
       wakeUpLibc.closeDescriptor(wakeUpDescriptor);

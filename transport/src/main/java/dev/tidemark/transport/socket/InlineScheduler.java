@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * request; it then reads its own reply through a {@link ReplyPoller}. An event loop takes the same
  * lock for timers, and for input that arrives while no caller polls (journal/caller-reads.md).
  *
- * <p>A virtual thread is pinned to its carrier while it may hold the lock.
+ * <p>A virtual thread is pinned to its carrier while it may hold the lock. One that cannot be
+ * pinned never takes the lock, and leaves its task and its reply to other threads.
  */
 public final class InlineScheduler implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(InlineScheduler.class);
@@ -66,10 +67,10 @@ public final class InlineScheduler implements Scheduler {
   @Override
   public void execute(Runnable task) {
     Runnable guardedTask = () -> runTask(task);
-    if (Thread.currentThread().isVirtual() && !lock.isHeldByCurrentThread()) {
-      CarrierPinning.runPinned(() -> lock.execute(guardedTask));
-    } else {
+    if (!Thread.currentThread().isVirtual() || lock.isHeldByCurrentThread()) {
       lock.execute(guardedTask);
+    } else if (!CarrierPinning.tryRunPinned(() -> lock.execute(guardedTask))) {
+      lock.executeOnOtherThread(guardedTask);
     }
   }
 
@@ -93,7 +94,7 @@ public final class InlineScheduler implements Scheduler {
   @Override
   public void pollUntilDone(CompletableFuture<?> result, boolean durable) {
     if (Thread.currentThread().isVirtual() && !result.isDone()) {
-      CarrierPinning.runPinned(() -> replyPoller.pollUntilDone(result, durable));
+      var _ = CarrierPinning.tryRunPinned(() -> replyPoller.pollUntilDone(result, durable));
     } else {
       replyPoller.pollUntilDone(result, durable);
     }

@@ -7,12 +7,13 @@ import dev.tidemark.testing.FullHeap;
 import dev.tidemark.testing.StartsProcesses;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
-/** A virtual thread that gets no carrier stops no other thread. Each JVM here has one carrier. */
+/** A virtual thread that gets no carrier stops no other thread. */
 @StartsProcesses
 class BusyCarriersTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -34,11 +35,49 @@ class BusyCarriersTest {
 
   @Test
   void stackOverflowAtAnyDepthReachesTheCallerOfAPinnedTask() throws Exception {
-    assertThat(FullHeap.runApplication(PinWithoutStack.class)).contains("Survived");
+    assertThat(FullHeap.runApplication(PinWithoutStack.class)).contains("Survived, pins: true");
   }
 
-  private static void useOneCarrier() {
-    System.setProperty("jdk.virtualThreadScheduler.parallelism", "1");
+  @Test
+  void tasksThatWaitForAVirtualThreadLeaveItTheOnlyCarrier() throws Exception {
+    assertThat(FullHeap.runApplication(WaitersOnOneCarrier.class)).contains("Tasks ended: true");
+  }
+
+  @Test
+  void tasksThatWaitForAVirtualThreadLeaveItOneOfThreeCarriers() throws Exception {
+    assertThat(FullHeap.runApplication(WaitersOnThreeCarriers.class)).contains("Tasks ended: true");
+  }
+
+  @Test
+  void tasksThatWaitForAVirtualThreadLeaveItACarrierOfALimitedPool() throws Exception {
+    assertThat(FullHeap.runApplication(WaitersInLimitedPool.class)).contains("Tasks ended: true");
+  }
+
+  /** Blocks a task of each of four schedulers until a later virtual thread has run. */
+  private static void runTasksThatWaitForAVirtualThread() throws Exception {
+    int schedulerCount = 4;
+    CountDownLatch startedTasks = new CountDownLatch(schedulerCount);
+    CountDownLatch endedTasks = new CountDownLatch(schedulerCount);
+    Semaphore permits = new Semaphore(0);
+    for (int count = 0; count < schedulerCount; count++) {
+      InlineScheduler scheduler = new InlineScheduler(new EventLoop("test", new SelectorPoller()));
+      Thread.startVirtualThread(
+          () ->
+              scheduler.execute(
+                  () -> {
+                    startedTasks.countDown();
+                    permits.acquireUninterruptibly();
+                    endedTasks.countDown();
+                  }));
+    }
+    boolean started = startedTasks.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    Thread.startVirtualThread(() -> permits.release(schedulerCount));
+    boolean ended = started && endedTasks.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    System.out.println("Tasks ended: " + ended);
+  }
+
+  private static void setCarrierCount(int carrierCount) {
+    System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
   }
 
   private static void startEndlessComputation(Runnable onStart) {
@@ -55,7 +94,11 @@ class BusyCarriersTest {
     private BlockedHolder() {}
 
     static void main() throws Exception {
-      useOneCarrier();
+      // One carrier is never pinned, so a computation occupies it.
+      setCarrierCount(2);
+      CountDownLatch carrierTaken = new CountDownLatch(1);
+      startEndlessComputation(carrierTaken::countDown);
+      carrierTaken.await();
       InlineScheduler scheduler = new InlineScheduler(new EventLoop("test", new SelectorPoller()));
       CountDownLatch timerRun = new CountDownLatch(1);
       Thread.startVirtualThread(
@@ -70,11 +113,38 @@ class BusyCarriersTest {
     }
   }
 
+  static final class WaitersOnOneCarrier {
+    private WaitersOnOneCarrier() {}
+
+    static void main() throws Exception {
+      setCarrierCount(1);
+      runTasksThatWaitForAVirtualThread();
+    }
+  }
+
+  static final class WaitersOnThreeCarriers {
+    private WaitersOnThreeCarriers() {}
+
+    static void main() throws Exception {
+      setCarrierCount(3);
+      runTasksThatWaitForAVirtualThread();
+    }
+  }
+
+  static final class WaitersInLimitedPool {
+    private WaitersInLimitedPool() {}
+
+    static void main() throws Exception {
+      System.setProperty("jdk.virtualThreadScheduler.maxPoolSize", "2");
+      runTasksThatWaitForAVirtualThread();
+    }
+  }
+
   static final class UnmountedWaiter {
     private UnmountedWaiter() {}
 
     static void main() throws Exception {
-      useOneCarrier();
+      setCarrierCount(1);
       SpinLock lock = new SpinLock();
       CountDownLatch carrierTaken = new CountDownLatch(1);
       lock.lock();
@@ -97,6 +167,7 @@ class BusyCarriersTest {
     private PinWithoutHeap() {}
 
     static void main() throws Exception {
+      setCarrierCount(2);
       AtomicInteger runCount = new AtomicInteger();
       AtomicInteger errorCount = new AtomicInteger();
       OutOfMemoryError error = new OutOfMemoryError("the heap is full");
@@ -111,7 +182,7 @@ class BusyCarriersTest {
               () -> {
                 for (int count = 0; count < CALL_COUNT; count++) {
                   try {
-                    CarrierPinning.runPinned(failingTask);
+                    var _ = CarrierPinning.tryRunPinned(failingTask);
                   } catch (OutOfMemoryError _) {
                     errorCount.incrementAndGet();
                   }
@@ -127,6 +198,7 @@ class BusyCarriersTest {
     private PinWithoutStack() {}
 
     static void main() throws Exception {
+      setCarrierCount(2);
       Thread.startVirtualThread(
               () -> {
                 for (int count = 0; count < 20; count++) {
@@ -136,14 +208,14 @@ class BusyCarriersTest {
                     // An error inside the upcall would have ended the JVM.
                   }
                 }
-                System.out.println("Survived");
+                System.out.println("Survived, pins: " + CarrierPinning.tryRunPinned(() -> {}));
               })
           .join();
     }
 
     @SuppressWarnings("InfiniteRecursion")
     private static void pinAtEveryDepth() {
-      CarrierPinning.runPinned(() -> {});
+      var _ = CarrierPinning.tryRunPinned(() -> {});
       pinAtEveryDepth();
     }
   }
