@@ -178,7 +178,9 @@ final class RangeComparison {
       return references;
     }
     LongPredicate isRetired = loadRetiredOids(snapshot);
-    return references.stream().filter(reference -> !isRetired.test(reference.oid())).toList();
+    return FormerMembers.omitMemberships(
+        snapshot,
+        references.stream().filter(reference -> !isRetired.test(reference.oid())).toList());
   }
 
   /** A sweep deletes retired objects in any order (G3), so their references may dangle. */
