@@ -53,11 +53,15 @@ The manual undoes a batch that exceeds one commit in parts, newest first. That f
 | **Both the record and the values** | No format change. A refusal reads the conflicting objects once more |
 
 A commit after the last undone one is *reversed* if it is an undo that is still in effect and names only such commits, or if such an undo names it. It is no conflict for an
-object or key that equals its state at the last undone commit, nor for a reference that nothing which it or its undo wrote still holds. A write of the target counts as an added reference ([bug 1330](bugs/bug-1330-undo-deletes-linked-object.md)). Values are compared first, so the change log is read only
-for objects that are unchanged. An undo that only removed a reference matches no filter, so that case reads the whole log since the batch.
+object or key that equals its state at the last undone commit. Values are compared first, so the change log is read only
+for objects that are unchanged. An undo that only removed a reference, or left a map unwritten, matches no filter, so an exemption reads the whole log since the batch.
+
+The records' added references are complete only together with the strict rule, since they omit a reference that moves and a target that the commit stores. So an undo that uses any
+exemption and deletes objects reads the current state of everything that any later commit wrote, and is refused if that refers to one of them
+([bug 1330](bugs/bug-1330-undo-deletes-linked-object.md)). The cost grows with the writes of all clients since the batch, and was not measured. An undo without an exemption reads no more than before.
 
 **Limits.** A reversed commit *between* the selected ones is still a conflict. So is an object whose type the newer part changed, since its undo adds a former type to the header.
-If the transaction of an undo adds a reference of its own, and a third commit moves it to another object, the target can be deleted. The simulation's driver reports no
+The simulation's driver reports no
 unchanged state to the plan, so it checks the strict rule, and `UndoTest` checks this one.
 
 ## Results

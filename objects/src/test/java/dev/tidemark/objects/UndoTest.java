@@ -15,8 +15,11 @@ import dev.tidemark.client.Transaction;
 import dev.tidemark.client.UndoRefusedException;
 import dev.tidemark.protocol.CommitFilter;
 import dev.tidemark.protocol.ObjectKind;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.tree.KeyInterval;
+import dev.tidemark.tree.NodeCodec;
 import dev.tidemark.tree.TreeEntry;
+import dev.tidemark.tree.TreeNode;
 import dev.tidemark.tree.WriteSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -223,6 +226,131 @@ final class UndoTest {
         });
 
     assertRefused("added references", List.of(target), creationTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReferenceThatALaterUndoAddedWhileItWroteTheTarget(boolean isInMap) {
+    PersistentSortedMap<Integer, Note> map =
+        database.run(tx -> PersistentSortedMap.create(tx, Integer.class, Note.class));
+    Ref<Note> target = createNote("target");
+    long creationTid = database.getClient().getLastTid();
+    Note link = new Note("audit", List.of(target));
+    long editTid = commit(tx -> tx.set(target, new Note("edited")));
+    commit(
+        tx -> {
+          tx.undoCommits(editTid);
+          if (isInMap) {
+            map.put(tx, 1, link);
+          } else {
+            tx.create(link);
+          }
+        });
+
+    assertRefused("added references", List.of(target), creationTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAReferenceThatMovedOutOfAReversedCommit(boolean isMovedByUndo) {
+    Ref<Note> source = createNote("source");
+    Ref<Note> destination = createNote("destination");
+    Ref<Note> target = createNote("target");
+    long creationTid = database.getClient().getLastTid();
+    Note link = new Note("linked", List.of(target));
+    long editTid = commit(tx -> tx.set(source, isMovedByUndo ? link : new Note("edited")));
+    commit(
+        tx -> {
+          tx.undoCommits(editTid);
+          tx.set(isMovedByUndo ? destination : source, link);
+        });
+    if (!isMovedByUndo) {
+      commit(tx -> tx.set(source, new Note("source")).set(destination, link));
+    }
+
+    assertRefused("added references", List.of(target), creationTid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesIfALaterUndoChangedAnObjectWithUnstatedReferences(boolean isWrittenByUndo) {
+    TidemarkClient client = database.getClient();
+    Ref<Note> target = createNote("target");
+    long creationTid = client.getLastTid();
+    long editTid = commit(tx -> tx.set(target, new Note("edited")));
+    client.run(
+        tx -> {
+          tx.undoCommits(editTid);
+          return isWrittenByUndo ? tx.create(new byte[] {1}) : 0;
+        });
+
+    if (isWrittenByUndo) {
+      assertRefused("added references", List.of(target), creationTid);
+    } else {
+      client.run(tx -> tx.create(new byte[] {1}));
+      database.undoCommits(creationTid);
+      assertThat(findText(database, target)).isEmpty();
+    }
+  }
+
+  @Test
+  void undoesAPutAfterTheUndoOfARebuildWithEqualEntries() {
+    PersistentSortedMap<Integer, String> map = createMap(Map.of());
+    Ref<Note> note = createNote("0");
+    long putTid = commit(tx -> map.put(tx, 1, "1"));
+    long rebuildTid = commit(tx -> map.clear(tx.set(note, new Note("1"))).put(tx, 1, "1"));
+
+    database.undoCommits(rebuildTid);
+    database.undoCommits(putTid);
+
+    assertThat(readMap(map)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1331, message = "wrote the same objects or keys")
+  void undoesInPartsAClearAndTwoAdditions() {
+    TidemarkClient client = database.getClient();
+    MapHandle handle = client.run(tx -> tx.createMap(4096));
+    byte[] key = {1};
+    writeMap(handle, map -> map.add(key, 7));
+    long clearTid = writeMap(handle, MapWriter::clear);
+    long firstTid = writeMap(handle, map -> map.add(key, 1));
+    long secondTid = writeMap(handle, map -> map.add(key, 1));
+
+    List.of(secondTid, firstTid, clearTid).forEach(tid -> client.run(tx -> tx.undoCommits(tid)));
+
+    assertThat(readValue(handle, key)).isEqualTo(TreeEntry.ofCounter(key, 7).value());
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1331, message = "wrote the same objects or keys")
+  void undoesAnAdditionAfterAnotherAdditionAndAnUndonePut() {
+    TidemarkClient client = database.getClient();
+    MapHandle handle = client.run(tx -> tx.createMap(4096));
+    byte[] key = {1};
+    long additionTid = writeMap(handle, map -> map.add(key, 5));
+    writeMap(handle, map -> map.add(key, 3));
+    long putTid = writeMap(handle, map -> map.put(TreeEntry.ofCounter(key, 0)));
+
+    List.of(putTid, additionTid).forEach(tid -> client.run(tx -> tx.undoCommits(tid)));
+
+    assertThat(readValue(handle, key)).isEqualTo(TreeEntry.ofCounter(key, 3).value());
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1333, message = "uncached")
+  void restoredMapWithoutANodeSizeAcceptsBothKindsOfHandle() {
+    TidemarkClient client = database.getClient();
+    long rootOid = client.run(tx -> tx.create(NodeCodec.encode(TreeNode.EMPTY)));
+    MapHandle cached = new MapHandle(rootOid, 512, false);
+    byte[] key = {1};
+    writeMap(new MapHandle(rootOid, 512, true), map -> map.add(key, 1));
+    long deletionTid = writeMap(cached, MapWriter::delete);
+    client.run(tx -> tx.undoCommits(deletionTid));
+
+    writeMap(cached, map -> map.add(key, 1));
+
+    assertThat(readValue(cached, key)).isEqualTo(TreeEntry.ofCounter(key, 2).value());
   }
 
   @Test

@@ -7,20 +7,24 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.undo.MapUndo;
 import dev.tidemark.client.undo.UndoPlan;
+import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.tree.EntryCursor;
 import dev.tidemark.tree.KeyInterval;
 import dev.tidemark.tree.TreeEntry;
 import dev.tidemark.tree.WriteSet;
 import dev.tidemark.tree.WrittenMap;
-import dev.tidemark.tree.WrittenMap.WrittenKey;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,19 @@ final class ReversalCheck {
   private final ReadTransaction present;
   private final LongSet visitedOids = new LongOpenHashSet();
 
-  /** The targets of later commits' references, of which none has been found in {@code present}. */
+  private final LongSet pendingOids = new LongOpenHashSet();
+
+  /** The objects that reversed commits wrote. */
+  private final LongSet reversedOids = new LongOpenHashSet();
+
+  /** The visited objects that do not state their references. */
+  private final LongSet opaqueOids = new LongOpenHashSet();
+
+  private final LongSet scannedRootOids = new LongOpenHashSet();
+  private final Map<MapHandle, Set<byte[]>> pendingKeysByMap = new HashMap<>();
+  private int pendingKeyCount;
+
+  /** The objects that the undo deletes, to which no reference has been found in {@code present}. */
   private final LongSet unreferencedOids;
 
   /**
@@ -44,30 +60,59 @@ final class ReversalCheck {
     this.plan = plan;
     this.batchEnd = batchEnd;
     this.present = present;
-    unreferencedOids = new LongOpenHashSet(plan.listLaterLinkedOids());
+    unreferencedOids = new LongOpenHashSet(plan.listDeletedOids());
   }
 
   void checkMaps() {
-    for (MapUndo map : plan.listReversedMaps()) {
+    for (MapUndo map : plan.listLaterWrittenMaps()) {
       if (isUnchanged(map)) {
         plan.addUnchangedMap(map);
       }
     }
   }
 
-  /** Takes the commits of {@link UndoPlan#listLaterLinkTids}. */
-  void checkReferences(Iterator<LoggedCommit> commits) {
-    while (!unreferencedOids.isEmpty() && commits.hasNext()) {
-      WriteSet writeSet = WriteSet.decode(commits.next());
-      UndoWriter.visitVersions(
-          present,
-          LongStream.of(writeSet.objectOids())
-              .filter(oid -> !plan.restoresObject(oid) && visitedOids.add(oid))
-              .toArray(),
-          this::addHolder);
-      writeSet.maps().forEach(this::visitEntries);
+  /** Takes the commits of {@link UndoPlan#createHolderScan}. */
+  void checkReferences(Stream<LoggedCommit> commits) {
+    commits.takeWhile(_ -> !unreferencedOids.isEmpty()).forEach(this::addWrites);
+    visitPendingWrites();
+    if (!hasUnknownReferences()) {
+      unreferencedOids.forEach(plan::addUnreferencedObject);
     }
-    plan.setUnreferencedObjects(unreferencedOids);
+  }
+
+  private void addWrites(LoggedCommit commit) {
+    WriteSet writeSet = WriteSet.decode(commit);
+    boolean isReversed = plan.isReversed(commit.getTid());
+    for (long oid : writeSet.objectOids()) {
+      if (oid >= Limits.END_CLIENT_OID || plan.restoresObject(oid)) {
+        continue;
+      }
+      if (visitedOids.add(oid)) {
+        pendingOids.add(oid);
+      }
+      if (isReversed) {
+        reversedOids.add(oid);
+      }
+    }
+    writeSet.maps().forEach(this::addMapWrite);
+    if (pendingOids.size() + pendingKeyCount >= UndoWriter.BATCH_SIZE) {
+      visitPendingWrites();
+    }
+  }
+
+  /** Returns whether a reversed commit has left a change in an object of {@link #opaqueOids}. */
+  private boolean hasUnknownReferences() {
+    long[] oids = opaqueOids.longStream().filter(reversedOids::contains).toArray();
+    LongSet changedOids = new LongOpenHashSet();
+    UndoWriter.visitVersions(
+        batchEnd,
+        oids,
+        expected -> {
+          if (!Arrays.equals(expected.data(), present.loadVersion(expected.oid()).data())) {
+            changedOids.add(expected.oid());
+          }
+        });
+    return !changedOids.isEmpty();
   }
 
   private boolean isUnchanged(MapUndo undo) {
@@ -108,32 +153,55 @@ final class ReversalCheck {
   }
 
   /** An index entry refers only to what its member refers to, and to that member. */
-  private void visitEntries(WrittenMap write) {
-    long rootOid = write.rootOid();
-    if (write.scope() == WrittenMap.Scope.INDEX
-        || visitedOids.contains(rootOid)
-        || !present.loadVersion(rootOid).kind().isRoot()) {
+  private void addMapWrite(WrittenMap write) {
+    if (write.scope() == WrittenMap.Scope.INDEX || scannedRootOids.contains(write.rootOid())) {
       return;
     }
-    MapReader map =
-        present.openMap(
-            new MapHandle(rootOid, write.maxNodeBytes(), write.uncached()), NodeCache.NONE);
+    MapHandle handle = new MapHandle(write.rootOid(), write.maxNodeBytes(), write.uncached());
     if (write.scope() == WrittenMap.Scope.KEYS) {
-      for (List<byte[]> keys : splitKeys(write.keys().stream().map(WrittenKey::key).toList())) {
-        map.loadPaths(keys);
-        keys.forEach(key -> addHolder(rootOid, map.findEntry(key)));
-      }
+      Set<byte[]> keys =
+          pendingKeysByMap.computeIfAbsent(handle, _ -> new TreeSet<>(Arrays::compareUnsigned));
+      write.keys().forEach(key -> pendingKeyCount += keys.add(key.key()) ? 1 : 0);
       return;
     }
-    visitedOids.add(rootOid);
-    EntryCursor entries = map.openCursor(KeyInterval.ALL, false);
-    for (TreeEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
-      addHolder(rootOid, entry);
+    scannedRootOids.add(handle.rootOid());
+    if (hasRoot(handle)) {
+      EntryCursor entries =
+          present.openMap(handle, NodeCache.NONE).openCursor(KeyInterval.ALL, false);
+      for (TreeEntry entry = entries.readNext(); entry != null; entry = entries.readNext()) {
+        addHolder(handle.rootOid(), entry);
+      }
     }
+  }
+
+  private void visitPendingWrites() {
+    UndoWriter.visitVersions(present, pendingOids.toLongArray(), this::addHolder);
+    pendingOids.clear();
+    pendingKeysByMap.forEach(this::visitKeys);
+    pendingKeysByMap.clear();
+    pendingKeyCount = 0;
+  }
+
+  private void visitKeys(MapHandle handle, Set<byte[]> writtenKeys) {
+    if (!hasRoot(handle)) {
+      return;
+    }
+    MapReader map = present.openMap(handle, NodeCache.NONE);
+    for (List<byte[]> keys : splitKeys(List.copyOf(writtenKeys))) {
+      map.loadPaths(keys);
+      keys.forEach(key -> addHolder(handle.rootOid(), map.findEntry(key)));
+    }
+  }
+
+  private boolean hasRoot(MapHandle handle) {
+    return present.loadVersion(handle.rootOid()).kind().isRoot();
   }
 
   private void addHolder(ObjectVersion object) {
     LongStream.of(object.referencedOids()).forEach(unreferencedOids::remove);
+    if (object.exists() && !object.referencesComplete()) {
+      opaqueOids.add(object.oid());
+    }
   }
 
   private void addHolder(long rootOid, @Nullable TreeEntry entry) {

@@ -18,6 +18,7 @@ import dev.tidemark.client.undo.UndoPlan;
 import dev.tidemark.protocol.Envelope;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.Limits;
+import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.protocol.TypedData;
 import dev.tidemark.protocol.ZodbRecords;
@@ -37,6 +38,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Does the reads and the writes of an {@link UndoPlan}, for one transaction. */
@@ -91,28 +93,26 @@ final class UndoWriter {
   }
 
   private void runScan(UndoPlan plan, UndoPlan.Scan scan) {
-    reader
-        .streamForward(scan.afterTid(), scan.maxTid(), scan.filter())
-        .forEach(plan::addOtherCommit);
+    streamCommits(scan).forEach(plan::addOtherCommit);
+  }
+
+  private Stream<LoggedCommit> streamCommits(UndoPlan.Scan scan) {
+    return reader.streamForward(scan.afterTid(), scan.maxTid(), scan.filter());
   }
 
   private void checkReversals(UndoPlan plan) {
-    plan.addReversedWritersAsLinks();
-    long[] linkTids = plan.listLaterLinkTids();
-    if (linkTids.length == 0 && plan.listReversedMaps().isEmpty()) {
+    long snapshotTid = transaction.getSnapshotTid();
+    if (plan.listLaterWrittenMaps().isEmpty() && plan.createUndoScan(snapshotTid).isEmpty()) {
       return;
     }
     try (ReadTransaction batchEnd = beginPastRead(plan.getLastTid());
-        ReadTransaction present = beginPastRead(transaction.getSnapshotTid())) {
+        ReadTransaction present = beginPastRead(snapshotTid)) {
       ReversalCheck check = new ReversalCheck(plan, batchEnd, present);
       check.checkMaps();
-      check.checkReferences(new NamedCommits(reader, linkTids));
-      UndoPlan.Scan scan = plan.createUndoScan(transaction.getSnapshotTid());
-      if (scan.afterTid() < scan.maxTid()) {
-        reader
-            .streamForward(scan.afterTid(), scan.maxTid(), scan.filter())
-            .forEach(plan::addLaterUndo);
-        check.checkReferences(new NamedCommits(reader, plan.listLaterLinkTids()));
+      streamCommits(plan.createUndoScan(snapshotTid)).forEach(plan::addLaterUndo);
+      UndoPlan.Scan holderScan = plan.createHolderScan(snapshotTid);
+      if (!holderScan.isEmpty()) {
+        check.checkReferences(streamCommits(holderScan));
       }
     }
   }

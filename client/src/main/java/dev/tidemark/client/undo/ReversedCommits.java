@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +37,6 @@ final class ReversedCommits {
       reversedTids = computeReversedTids();
     }
     return reversedTids.containsAll(tids);
-  }
-
-  /** Adds each undo that names one of {@code tids}, or such an undo. */
-  void addUndoTids(LongSet tids) {
-    undoneTidsByUndoTid.forEach(
-        (undoTid, undoneTids) -> {
-          if (LongStream.of(undoneTids).anyMatch(tids::contains)) {
-            tids.add(undoTid.longValue());
-          }
-        });
   }
 
   private LongSet computeReversedTids() {

@@ -35,10 +35,9 @@ import java.util.stream.LongStream;
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createInterleavedScan}.
  *   <li>{@link #addObject} takes the current and the restored state of each object.
  *   <li>{@link #addOtherCommit} takes the commits of {@link #createLaterScan}.
- *   <li>After {@link #addReversedWritersAsLinks}, {@link #addUnchangedMap} and {@link
- *       #setUnreferencedObjects} take what the data shows.
- *   <li>{@link #addLaterUndo} takes the commits of {@link #createUndoScan}. If there are any, the
- *       references are checked again.
+ *   <li>{@link #addUnchangedMap} takes what the data shows.
+ *   <li>{@link #addLaterUndo} takes the commits of {@link #createUndoScan}.
+ *   <li>{@link #addUnreferencedObject} takes what the writes of {@link #createHolderScan} show.
  *   <li>{@link #checkNoConflict}. The vote covers the commits after the snapshot.
  * </ol>
  *
@@ -47,7 +46,11 @@ import java.util.stream.LongStream;
  */
 public final class UndoPlan {
   /** The commits in {@code (afterTid, maxTid]} that {@code filter} selects. */
-  public record Scan(long afterTid, long maxTid, CommitFilter filter) {}
+  public record Scan(long afterTid, long maxTid, CommitFilter filter) {
+    public boolean isEmpty() {
+      return maxTid <= afterTid;
+    }
+  }
 
   private final LongSortedSet undoneTids = new LongRBTreeSet();
   private final LongSet sweepTids = new LongOpenHashSet();
@@ -246,14 +249,12 @@ public final class UndoPlan {
     addOtherWrite(oid, currentTid, /* mayBeReversed= */ true);
   }
 
-  /** Returns the maps whose conflicting writes are all of reversed commits. */
-  public List<MapUndo> listReversedMaps() {
+  /** Returns the maps with conflicting later writes, unless the undo is already refused. */
+  public List<MapUndo> listLaterWrittenMaps() {
     return getMaps().stream()
         .filter(
-            map -> {
-              LongList tids = laterWriteTidsByOid.get(map.getHandle().rootOid());
-              return tids != null && reversedCommits.containsAll(tids);
-            })
+            map ->
+                changedOids.isEmpty() && laterWriteTidsByOid.containsKey(map.getHandle().rootOid()))
         .toList();
   }
 
@@ -263,45 +264,44 @@ public final class UndoPlan {
   }
 
   /**
-   * Counts the reversed writers of each object that the undo deletes as having added a reference to
-   * it. A commit's record omits the targets that the commit stores.
+   * No filter selects an undo that only removes a reference or leaves a map unwritten, so this scan
+   * reads every commit.
    */
-  public void addReversedWritersAsLinks() {
-    for (Long2ObjectMap.Entry<LongList> entry : laterWriteTidsByOid.long2ObjectEntrySet()) {
-      if (deletedOids.contains(entry.getLongKey())
-          && reversedCommits.containsAll(entry.getValue())) {
-        laterLinkTidsByOid
-            .computeIfAbsent(entry.getLongKey(), _ -> new LongArrayList())
-            .addAll(entry.getValue());
-      }
-    }
-  }
-
-  /** Returns the objects that the undo deletes, to which later commits added references. */
-  public long[] listLaterLinkedOids() {
-    return laterLinkTidsByOid.keySet().toLongArray();
+  public Scan createUndoScan(long snapshotTid) {
+    return createFullScan(
+        snapshotTid,
+        hasLaterWriteOrLink()
+            && changedOids.isEmpty()
+            && unchangedOids.containsAll(laterWriteTidsByOid.keySet()));
   }
 
   /**
-   * Returns those commits and their undos, which may have moved a reference, in ascending order.
+   * Returns the commits whose writes may hold a reference to one of {@link #listDeletedOids}. A
+   * record omits a reference that moves, or whose target the commit stores. Only the conflict of
+   * another write or link covers those, so after an exemption every later commit counts.
    */
-  public long[] listLaterLinkTids() {
-    LongSortedSet tids = new LongRBTreeSet();
-    laterLinkTidsByOid.values().forEach(tids::addAll);
-    reversedCommits.addUndoTids(tids);
-    return tids.toLongArray();
+  public Scan createHolderScan(long snapshotTid) {
+    return createFullScan(
+        snapshotTid,
+        hasLaterWriteOrLink()
+            && !deletedOids.isEmpty()
+            && changedOids.isEmpty()
+            && laterWriteTidsByOid.keySet().longStream().allMatch(this::hasOnlyReversedWrites)
+            && deletedOids.longStream().noneMatch(this::hasEffectiveLink));
   }
 
-  /** Takes the objects to which nothing that those commits wrote refers after the undo. */
-  public void setUnreferencedObjects(LongSet oids) {
-    unreferencedOids.clear();
-    unreferencedOids.addAll(oids);
+  /** Returns the objects, and the roots of the maps, that the undo deletes. */
+  public long[] listDeletedOids() {
+    return deletedOids.toLongArray();
   }
 
-  /** No filter selects an undo that only removes a reference, so this scan reads every commit. */
-  public Scan createUndoScan(long snapshotTid) {
-    boolean isNeeded = unreferencedOids.longStream().anyMatch(this::hasLaterLink);
-    return new Scan(getLastTid(), isNeeded ? snapshotTid : getLastTid(), CommitFilter.ALL);
+  public boolean isReversed(long tid) {
+    return reversedCommits.containsAll(LongList.of(tid));
+  }
+
+  /** Takes an object to which no write of {@link #createHolderScan} refers after the undo. */
+  public void addUnreferencedObject(long oid) {
+    unreferencedOids.add(oid);
   }
 
   /** Takes a commit after {@link #getLastTid}, and ignores it unless it is an undo. */
@@ -314,7 +314,7 @@ public final class UndoPlan {
     for (Long2ObjectMap.Entry<LongList> entry : laterWriteTidsByOid.long2ObjectEntrySet()) {
       long oid = entry.getLongKey();
       LongList tids = entry.getValue();
-      if (!unchangedOids.contains(oid) || !reversedCommits.containsAll(tids)) {
+      if (!hasOnlyReversedWrites(oid)) {
         addConflict(oid, tids.getLong(tids.size() - 1));
       }
     }
@@ -324,11 +324,11 @@ public final class UndoPlan {
               .formatted(conflictTid),
           changedOids.toLongArray());
     }
-    long[] linkedOids =
-        deletedOids
-            .longStream()
-            .filter(oid -> referencedOids.contains(oid) || hasLaterLink(oid))
-            .toArray();
+    long[] linkedOids = deletedOids.longStream().filter(this::hasEffectiveLink).toArray();
+    if (linkedOids.length == 0 && hasLaterWriteOrLink()) {
+      linkedOids =
+          deletedOids.longStream().filter(oid -> !unreferencedOids.contains(oid)).toArray();
+    }
     if (linkedOids.length > 0) {
       throw new UndoRefusedException(
           "later commits added references to objects that the undo would delete. Undo those too",
@@ -336,9 +336,22 @@ public final class UndoPlan {
     }
   }
 
-  private boolean hasLaterLink(long oid) {
-    LongList tids = laterLinkTidsByOid.get(oid);
-    return tids != null && !(unreferencedOids.contains(oid) && reversedCommits.containsAll(tids));
+  private boolean hasLaterWriteOrLink() {
+    return !laterWriteTidsByOid.isEmpty() || !laterLinkTidsByOid.isEmpty();
+  }
+
+  private boolean hasOnlyReversedWrites(long oid) {
+    return unchangedOids.contains(oid)
+        && reversedCommits.containsAll(laterWriteTidsByOid.getOrDefault(oid, LongList.of()));
+  }
+
+  private boolean hasEffectiveLink(long oid) {
+    return referencedOids.contains(oid)
+        || !reversedCommits.containsAll(laterLinkTidsByOid.getOrDefault(oid, LongList.of()));
+  }
+
+  private Scan createFullScan(long snapshotTid, boolean isNeeded) {
+    return new Scan(getLastTid(), isNeeded ? snapshotTid : getLastTid(), CommitFilter.ALL);
   }
 
   private void addOtherWrite(long oid, long tid, boolean mayBeReversed) {
