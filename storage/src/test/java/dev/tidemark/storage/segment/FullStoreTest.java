@@ -64,6 +64,25 @@ class FullStoreTest extends RandomCommitsFixture {
     }
   }
 
+  @Test
+  @ExpectedFailure(bug = 893, message = "reclaimed bytes")
+  void reclaimsHalfEmptySegmentsWithinTheAllowanceOnAFullDisk() {
+    openStore();
+    writeObjects(OBJECT_COUNT);
+    for (long oid = 0; oid < 200; oid += 2) {
+      applyCommit(List.of(new Delete(oid)), List.of());
+    }
+    store.sync();
+    setUsableBytes(2 * SEGMENT_BYTES);
+
+    store.setHorizon(store.getLastTid());
+    runMaintenance();
+
+    assertThat(disk.getUsableBytes(DIRECTORY))
+        .as("reclaimed bytes")
+        .isGreaterThan(3L * SEGMENT_BYTES);
+  }
+
   /** Only segments that contain garbage fit if {@code usablePercent} of a segment is 100. */
   @ParameterizedTest
   @CsvSource({"0, 125", "0, 250", "40, 100"})
