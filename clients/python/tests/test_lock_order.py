@@ -9,7 +9,8 @@ import pytest
 import transaction
 import ZODB
 from BTrees.Length import Length
-from helpers import Resource, open_connection, open_database
+from helpers import Resource, open_connection, open_database, wait_until
+from test_logged_votes import get_format_level
 from ZODB.POSException import ConflictError
 
 from tidemark_zodb import FinishFailedError, TidemarkStorage
@@ -17,7 +18,12 @@ from tidemark_zodb.agent import AgentConnection
 
 
 @pytest.fixture
-def deployments_by_database(create_deployment, unlogged_votes):
+def deployments_by_database(deployments_with_logged_votes, unlogged_votes):
+    return deployments_with_logged_votes
+
+
+@pytest.fixture
+def deployments_with_logged_votes(create_deployment):
     """Two databases, in the order of their votes."""
     deployments = create_deployment(), create_deployment()
     with open_database(deployments[0]) as one, open_database(deployments[1]) as other:
@@ -97,6 +103,27 @@ def get_counts(databases):
 def test_lost_vote_does_not_deadlock_two_databases(deployments_by_database, resource_kind):
     commit_with_competitor(deployments_by_database, resource_kind=resource_kind)
     assert get_counts(deployments_by_database) == [2, 2]
+
+
+def test_logged_vote_keeps_its_order_in_two_databases(deployments_with_logged_votes):
+    """``owner`` is written to the database that votes first, and whose vote is lost."""
+
+    def start_competitor():
+        deployments_with_logged_votes[databases[-1]].restart_agent()
+        observer = Resource("", on_vote=is_voting.set)
+        competitors.append(executor.submit(increment_counts, databases, observer, "competitor"))
+        assert is_voting.wait(120)
+        wait(competitors, timeout=2.5)
+
+    wait_until(lambda: min(map(get_format_level, deployments_with_logged_votes.values())) >= 4)
+    databases = list(reversed(deployments_with_logged_votes))
+    competitors, is_voting = [], threading.Event()
+    with ThreadPoolExecutor() as executor:
+        increment_counts(databases, Resource("0", on_finish=start_competitor), "first")
+    with pytest.raises(ConflictError):
+        competitors[0].result()
+    assert get_counts(databases) == [1, 1]
+    assert open_connection(databases[-1])[1]["owner"] == "first"
 
 
 def test_lost_vote_is_repeated_behind_a_queue_of_competitors(deployments_by_database):
