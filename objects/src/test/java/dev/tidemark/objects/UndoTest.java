@@ -9,6 +9,7 @@ import dev.tidemark.client.MapHandle;
 import dev.tidemark.client.MapWriter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.client.ObjectNotFoundException;
+import dev.tidemark.client.References;
 import dev.tidemark.client.RefusedException;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.client.Transaction;
@@ -734,6 +735,58 @@ final class UndoTest {
     TreeEntry entry =
         database.getClient().read(tx -> tx.openMap(handle, NodeCache.NONE).findEntry(key));
     return entry == null ? null : entry.value();
+  }
+
+  @Test
+  void refusesToDeleteTheTargetOfAReferenceThatItKeeps() {
+    Ref<Note> target = createNote("target");
+    Ref<Note> holder = createNote("holder");
+    commit(tx -> tx.set(holder, new Note("holder", List.of(target))));
+    long holderDeletionTid = commit(tx -> tx.delete(holder));
+    long targetDeletionTid = commit(tx -> tx.delete(target));
+    long undoTid = commit(tx -> tx.undoCommits(holderDeletionTid, targetDeletionTid));
+
+    assertRefused("restore references", List.of(target), holderDeletionTid, undoTid);
+
+    database.undoCommits(holderDeletionTid, targetDeletionTid, undoTid);
+    assertThat(findText(database, target)).hasValue("target");
+  }
+
+  @Test
+  void refusesToRestoreAReferenceToAMapThatItDeletes() {
+    TidemarkClient client = database.getClient();
+    Transaction mapCreation = client.begin();
+    MapHandle handle = mapCreation.createMap(4096);
+    mapCreation.commit();
+    Transaction holderCreation = client.begin();
+    long holderOid = holderCreation.create(new byte[1], References.of(handle.rootOid()));
+    long holderTid = holderCreation.commit();
+    Transaction deletion = client.begin();
+    deletion.undoCommits(holderTid);
+    long deletionTid = deletion.commit();
+    long mapDeletionTid = writeMap(handle, MapWriter::delete);
+    Transaction restoration = client.begin();
+    restoration.undoCommits(mapDeletionTid);
+    long restorationTid = restoration.commit();
+
+    assertThatThrownBy(() -> client.run(tx -> tx.undoCommits(deletionTid, restorationTid)))
+        .as("undo that restores object %s", holderOid)
+        .isInstanceOf(UndoRefusedException.class);
+  }
+
+  @Test
+  void refusesToDeleteTheTargetOfAnEntryThatItKeeps() {
+    Ref<Note> target = createNote("target");
+    Transaction mapCreation = database.getClient().begin();
+    MapHandle handle = mapCreation.createMap(4096);
+    mapCreation.commit();
+    writeMap(
+        handle, map -> map.put(new TreeEntry(new byte[1], new byte[1], new long[] {target.oid()})));
+    long clearTid = writeMap(handle, MapWriter::clear);
+    long deletionTid = commit(tx -> tx.delete(target));
+    long undoTid = commit(tx -> tx.undoCommits(clearTid, deletionTid));
+
+    assertRefused("restore references", List.of(target), clearTid, undoTid);
   }
 
   @Test

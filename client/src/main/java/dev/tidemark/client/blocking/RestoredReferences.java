@@ -4,6 +4,9 @@ import dev.tidemark.client.ObjectVersion;
 import dev.tidemark.client.ReadTransaction;
 import dev.tidemark.client.UndoRefusedException;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.LongStream;
 
 /**
  * Counts how an undo changes the references to each object, so that its refusal can name every
@@ -11,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  */
 final class RestoredReferences {
   private final Long2IntOpenHashMap countChanges = new Long2IntOpenHashMap();
+  private final LongSet finalTargetOids = new LongOpenHashSet();
 
   void addChange(long[] currentOids, long[] restoredOids) {
     for (long oid : currentOids) {
@@ -19,6 +23,16 @@ final class RestoredReferences {
     for (long oid : restoredOids) {
       countChanges.addTo(oid, 1);
     }
+  }
+
+  /** Takes the references of a restored value that the undo does not overwrite afterwards. */
+  void addFinalValue(long[] referencedOids) {
+    LongStream.of(referencedOids).forEach(finalTargetOids::add);
+  }
+
+  /** Throws if a final value refers to one of {@code deletedOids}, even by a kept reference. */
+  void checkTargetsRemain(long[] deletedOids) {
+    checkNoAbsentTarget(LongStream.of(deletedOids).filter(finalTargetOids::contains).toArray());
   }
 
   /** Ignores the references to {@code oid}, which the undo creates again as a map. */
@@ -40,6 +54,10 @@ final class RestoredReferences {
             .filter(version -> !version.exists())
             .mapToLong(ObjectVersion::oid)
             .toArray();
+    checkNoAbsentTarget(absentOids);
+  }
+
+  private static void checkNoAbsentTarget(long[] absentOids) {
     if (absentOids.length > 0) {
       throw new UndoRefusedException(
           "it would restore references to objects that are deleted. Undo their deletion too",

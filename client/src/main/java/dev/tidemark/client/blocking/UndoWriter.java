@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -88,6 +89,7 @@ final class UndoWriter {
     }
     restorer.completeWrites();
     references.checkTargetsExist(transaction);
+    references.checkTargetsRemain(plan.listDeletedOids());
     return new UndoSummary(
         sortedTids.length, revertedCount, restoredCount, deletedCount, entryCount);
   }
@@ -216,6 +218,7 @@ final class UndoWriter {
             ? restorer.adaptTarget(loadLastExisting(current, previous), previous)
             : previous;
     references.addChange(current.referencedOids(), target.referencedOids());
+    references.addFinalValue(target.referencedOids());
     byte[] data = clearZodbSerial(target.data());
     if (current.kind().isProtected() || target.kind().isProtected()) {
       hasProtectedObject = true;
@@ -347,8 +350,11 @@ final class UndoWriter {
         List<byte[]> batchKeys = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));
         pastMap.loadPaths(batchKeys);
         map.loadPaths(batchKeys);
-        batchKeys.forEach(
-            key -> restoreEntry(map, key, map.findEntry(key), pastMap.findEntry(key)));
+        for (byte[] key : batchKeys) {
+          TreeEntry target = pastMap.findEntry(key);
+          restoreEntry(map, key, map.findEntry(key), target);
+          references.addFinalValue(target == null ? NO_OIDS : target.referencedOids());
+        }
       }
     }
   }
@@ -379,13 +385,24 @@ final class UndoWriter {
         references.ignoreTarget(handle.rootOid());
         restoredCount++;
       }
+      Set<ByteBuffer> separateKeys =
+          undo.listKeys().stream()
+              .map(key -> ByteBuffer.wrap(key.key()))
+              .collect(Collectors.toSet());
       restoreEntries(
-          map, exists ? openCursor(present, handle) : () -> null, openCursor(past, handle));
+          map,
+          exists ? openCursor(present, handle) : () -> null,
+          openCursor(past, handle),
+          separateKeys);
     }
   }
 
+  /** The caller overwrites the entries of {@code separateKeys} afterwards. */
   private void restoreEntries(
-      MapWriter map, EntryCursor currentEntries, EntryCursor targetEntries) {
+      MapWriter map,
+      EntryCursor currentEntries,
+      EntryCursor targetEntries,
+      Set<ByteBuffer> separateKeys) {
     TreeEntry current = currentEntries.readNext();
     TreeEntry target = targetEntries.readNext();
     while (current != null || target != null) {
@@ -396,6 +413,9 @@ final class UndoWriter {
       if (order != 0 || !BlockingHistory.areEqual(current, target)) {
         byte[] key = Objects.requireNonNull(order < 0 ? current : target).key();
         restoreEntry(map, key, order <= 0 ? current : null, order >= 0 ? target : null);
+      }
+      if (target != null && order >= 0 && !separateKeys.contains(ByteBuffer.wrap(target.key()))) {
+        references.addFinalValue(target.referencedOids());
       }
       current = order <= 0 ? currentEntries.readNext() : current;
       target = order >= 0 ? targetEntries.readNext() : target;
