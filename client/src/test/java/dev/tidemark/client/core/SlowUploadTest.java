@@ -33,13 +33,27 @@ class SlowUploadTest extends ScriptedSession {
     Request<Vote> vote = server.expect(Vote.class);
 
     continueUpload(LONG_UPLOAD);
+    server.unsentUploadBytes = 0;
+    idle(Duration.ofSeconds(1));
 
-    while (server.hasRequest()) {
+    do {
       assertThat(server.expect(RenewVote.class).message().overdue()).isFalse();
-    }
+    } while (server.hasRequest());
     invalidate(20, X);
     server.reply(vote, new Saved(20));
     assertThat(getResult(commit)).isEqualTo(20);
+  }
+
+  /** Bug 1450: the refusals of such renewals queued before the pongs and the commits' replies. */
+  @Test
+  void unsentVoteIsNotRenewed() {
+    var _ = startCommit();
+    server.expect(Vote.class);
+
+    continueUpload(Duration.ofSeconds(2));
+    idle(Duration.ofSeconds(2));
+
+    assertThat(server.hasRequest()).isFalse();
   }
 
   @Test
