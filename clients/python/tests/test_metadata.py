@@ -15,6 +15,7 @@ from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import StorageError
 from ZODB.serialize import referencesf
+from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import z64
 
 from tidemark_zodb import TidemarkStorage
@@ -118,6 +119,21 @@ def list_transactions(storage):
     }
 
 
+def replay_transactions(source, storage):
+    """Store each transaction of ``source`` as an ordinary commit."""
+    serials = {}
+    for each in source.iterator():
+        commit = TransactionMetaData(each.user, each.description, each.extension)
+        storage.tpc_begin(commit)
+        records = list(each)
+        for record in records:
+            storage.store(record.oid, serials.get(record.oid, z64), record.data, "", commit)
+        storage.tpc_vote(commit)
+        serials.update(
+            dict.fromkeys((record.oid for record in records), storage.tpc_finish(commit))
+        )
+
+
 def restore_backup(deployment):
     deployment.create_backup()
     deployment.restore_backup()
@@ -174,6 +190,40 @@ def test_corrected_reference_list_keeps_them(deployment):
         database.storage.pack(None, lambda record: [z64, *referencesf(record)])
         restore_backup(deployment)
         assert database.history(z64)[0]["user_name"] == "editor"
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_first_pack_stores_those_of_records_that_could_not_be_parsed(deployment, tmp_path, is_copy):
+    """The storage that writes the records lacks their wrapper."""
+    raw_source = FileStorage(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))
+    with closing(ZODB.DB(HexStorage(raw_source))) as source:
+        commit_change(source, "editor", "first", request_id=7)
+        manager, root = open_connection(source)
+        for user in "author", "":
+            with manager as transaction:
+                transaction.user = user
+                root["page"][user] = PersistentMapping()
+        oids = [z64, root["page"]._p_oid, *(each._p_oid for each in root["page"].values())]
+        expected = [get_fields(source.history(oid)[0]) for oid in oids]
+        with closing(TidemarkStorage(deployment.socket_path)) as storage:
+            if is_copy:
+                storage.copyTransactionsFrom(raw_source)
+            else:
+                replay_transactions(raw_source, storage)
+
+    def open_wrapped_database():
+        return closing(
+            ZODB.DB(HexStorage(TidemarkStorage(deployment.socket_path, timeout=60, pack_gc=True)))
+        )
+
+    with open_wrapped_database() as database:
+        expected_transactions = list_transactions(database.storage)
+        database.pack()
+    restore_backup(deployment)
+    with open_wrapped_database() as database:
+        database.pack()
+        assert [get_fields(database.history(oid)[0]) for oid in oids] == expected
+        assert list_transactions(database.storage) == expected_transactions
 
 
 def test_record_that_the_undo_command_restores_has_no_earlier_user(deployment):

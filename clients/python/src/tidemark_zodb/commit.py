@@ -68,6 +68,8 @@ class PendingCommit:
         self.checks: dict[bytes, bytes] = {}
         # A vote adds those of ``stores``.
         self.writes: dict[bytes, Write] = {}
+        # The stored details of ``writes`` that are not among ``stores``.
+        self.details_by_oid: dict[bytes, bytes] = {}
         # The files that ``close`` deletes.
         self.temporary_paths: list[str] = []
         # Gives the database's state after this commit. None leaves it unread.
@@ -139,7 +141,7 @@ class PendingCommit:
         # ZODB's tests of storages expect the first object after the root to get OID 1.
         has_none = self._details.is_internal() or self._details == _ROOT_CREATION
         own_details = None if has_none else encode_stored_details(self._details)
-        details_by_oid = {
+        details_by_oid = self.details_by_oid | {
             oid: details
             for oid, store in self.stores.items()
             # A list with any OID counts as complete, so an unknown one must stay empty.
@@ -160,13 +162,14 @@ class PendingCommit:
             # The vote claims them.
             return max(self.min_details_oid, self._pool.call(AgentConnection.get_oid_limit))
         allocate_oids = methodcaller("allocate_oids", count)
+        highest_oid = u64(max(self.stores, default=z64))
         first_oid: int = self._pool.call(allocate_oids)
         if first_oid < BLOB_OID_DISTANCE and self._has_chosen_oid(first_oid, count):
-            skip_chosen_oids(self._pool, max(first_oid, u64(max(self.stores))))
+            skip_chosen_oids(self._pool, max(first_oid, highest_oid))
             first_oid = self._pool.call(allocate_oids)
         while self._uses_any_oid(first_oid, count):
             # Only the vote would claim the chosen OIDs.
-            self._pool.call(lambda connection: connection.claim_oids(u64(max(self.stores))))
+            self._pool.call(lambda connection: connection.claim_oids(highest_oid))
             first_oid = self._pool.call(allocate_oids)
         return first_oid
 

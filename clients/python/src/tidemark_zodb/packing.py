@@ -1,32 +1,52 @@
 """``pack``: gives up the history before a time, and collects what was unreachable then."""
 
 import contextlib
+import functools
 import logging
 from collections.abc import Callable, Iterator
 from operator import methodcaller
+from typing import NamedTuple
 
 from ZODB.POSException import ConflictError, StorageError
-from ZODB.utils import oid_repr
+from ZODB.utils import oid_repr, z64
 
 from tidemark_zodb.agent import MAX_OID, Write
 from tidemark_zodb.batches import split_batches
 from tidemark_zodb.commit import PendingCommit, commit_state, commit_stores
 from tidemark_zodb.conflicts import WriteBuilder
 from tidemark_zodb.errors import AgentError
-from tidemark_zodb.metadata import REFERENCES_LABEL, CommitDetails, split_details_link
+from tidemark_zodb.metadata import (
+    REFERENCES_LABEL,
+    CommitDetails,
+    decode_details,
+    encode_copied_details,
+    encode_stored_details,
+    split_details_link,
+)
 from tidemark_zodb.pack_time import find_pack_tid
 from tidemark_zodb.pool import ConnectionPool, Endpoint
 from tidemark_zodb.records import encode_record, parse_references
-from tidemark_zodb.revisions import to_revision
+from tidemark_zodb.revisions import Revision, to_revision
 from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import to_serial
 from tidemark_zodb.state import DatabaseState
 
 _MAX_VERIFICATIONS = 10
+_MAX_CACHED_COMMITS = 256
 
 ReferenceFinder = Callable[[bytes], list[bytes]]
 
 _logger = logging.getLogger(__name__)
+
+
+class _Correction(NamedTuple):
+    oid: bytes
+    write: Write
+    # The stored details to link, if the reference list has no link yet.
+    details: bytes | None
+
+    def count_bytes(self) -> int:
+        return len(self.write.stored_bytes or b"") + len(self.details or b"")
 
 
 def pack_database(
@@ -106,7 +126,11 @@ def _verify_references(
 
 def _iterate_corrections(
     snapshot: PinnedSnapshot, find_references: ReferenceFinder
-) -> Iterator[tuple[bytes, Write]]:
+) -> Iterator[_Correction]:
+    state = snapshot.revisions.load_state(snapshot.tid)
+    # The source of a copy may still use every OID below the copy's first blob.
+    may_create_blobs = not state.is_copying or state.first_blob_oid != z64
+    find_commit = functools.lru_cache(_MAX_CACHED_COMMITS)(snapshot.revisions.find_commit)
     for oid, version in snapshot.load_versions(snapshot.scan_oids()):
         if (revision := to_revision(version)) is None:
             continue
@@ -122,13 +146,31 @@ def _iterate_corrections(
         stored_targets, details_link = split_details_link(stored_references or [])
         if stored_references is None or references != set(stored_targets):
             stored_bytes = encode_record(revision.record, revision.serial, revision.blob_oid)
-            yield oid, Write(revision.start_tid, stored_bytes, sorted(references) + details_link)
+            write = Write(revision.start_tid, stored_bytes, sorted(references) + details_link)
+            logged = (
+                find_commit(revision.start_tid) if may_create_blobs and not details_link else None
+            )
+            yield _Correction(oid, write, _encode_logged_details(logged, revision))
 
 
-def _commit_corrections(pool: ConnectionPool, corrections: Iterator[tuple[bytes, Write]]) -> None:
-    for batch in split_batches(corrections, lambda item: len(item[1].stored_bytes or b"")):
+def _encode_logged_details(logged: CommitDetails | None, revision: Revision) -> bytes | None:
+    """Return the stored details of ``revision``, or None unless ``logged`` is its transaction."""
+    if logged is None or logged.is_internal() or logged.is_import():
+        return None
+    fields = decode_details(logged, revision.start_tid)
+    if fields.tid != revision.serial:
+        return None
+    # The blob gets the TID of the correction, so it has to name the serial.
+    return encode_stored_details(encode_copied_details(fields, fields.tid, fields.status))
+
+
+def _commit_corrections(pool: ConnectionPool, corrections: Iterator[_Correction]) -> None:
+    for batch in split_batches(corrections, _Correction.count_bytes):
         commit = PendingCommit(pool)
         commit.allows_dangling_references = True
         commit.update_state = None
-        commit.writes.update(batch)
+        for oid, write, details in batch:
+            commit.writes[oid] = write
+            if details is not None:
+                commit.details_by_oid[oid] = details
         commit_stores(commit, WriteBuilder(pool), CommitDetails(REFERENCES_LABEL))
