@@ -51,7 +51,7 @@ The model does not need the verified witness beside the other replies, because i
 
 - **Bug 716.** Beside a dead, paused or partitioned voter, a crash or pause of 60 s in the remaining majority stops commits, as in 0.4. So it does beside a voter whose
   hung disk has blocked its Raft thread. An empty server at the dead voter's address ends that without loss. Where the others are a majority, the server rejoins 2 s later than in 0.4.
-- **Bug 1280,** also in 0.4. If R shut down cleanly after S had failed, W returns its deposit after the recovery. Those inputs equal a clean reboot beside a dead voter,
+- **[Bug 1280](bug-1280-deposit-outlasts-recovery.md),** also in 0.4. If R shut down cleanly after S had failed, W returns its deposit after the recovery. Those inputs equal a clean reboot beside a dead voter,
   which 0.4 promises to survive for any time, so that stays. The manual now names it.
 
 ## Tests
