@@ -9,6 +9,7 @@ from contextlib import closing
 import pytest
 import ZODB
 from BTrees.OOBTree import OOBTree
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from transaction import TransactionManager
@@ -233,6 +234,18 @@ def test_pack_keeps_its_days_if_the_servers_clock_has_jumped_too(deployment, mon
         database.pack(days=1)
         assert database.undoLog() == undo_entries
     assert has_object(deployment, oid)
+
+
+@expected_failure(bug=1384, message="The pack has ended an undo within its age")
+def test_pack_keeps_its_age_if_both_clocks_have_jumped_by_minutes(deployment, monkeypatch):
+    create_unlinked_object(deployment)
+    get_seconds = time.time
+    with open_database(deployment) as database:
+        undo_entries = database.undoLog()
+        monkeypatch.setattr(time, "time", lambda: get_seconds() + 11 * 60)
+        monkeypatch.setattr("tidemark_zodb.pack_time._measure_clock_offset", lambda _: 0)
+        database.pack(time.time() - 10 * 60)
+        assert database.undoLog() == undo_entries, "The pack has ended an undo within its age"
 
 
 def test_pack_asks_a_server_that_the_agent_has_discovered(cluster):

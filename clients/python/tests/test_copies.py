@@ -11,6 +11,7 @@ from unittest import mock
 
 import pytest
 import ZODB
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
@@ -544,3 +545,14 @@ def test_cut_back_keeps_an_object_that_was_restored_after_the_imported_file(
         copy_incrementally(storage, source.storage)
     assert load_current(source.storage, draft._p_oid)
     assert [entry["description"] for entry in source.undoLog(0, 2)] == ["add own", ""]
+
+
+@expected_failure(bug=1383, message="Cannot claim OID")
+def test_copy_follows_the_jump_of_a_restored_source(deployment, source):
+    with closing(TidemarkStorage(deployment.socket_path)) as storage:
+        copy_incrementally(source.storage, storage)
+        source.storage.set_max_oid(p64(2**30 + 2**28))  # A restore skips at least 2^30 OIDs.
+        add_page(source, "restored")
+        copy_incrementally(source.storage, storage)
+    with open_database(deployment) as database:
+        assert list_pages(database) == list_pages(source)

@@ -1,9 +1,11 @@
 """The OIDs that a worker allocates."""
 
 from contextlib import closing
+from operator import methodcaller
 
 import pytest
 import ZODB
+from expected_failures import expected_failure
 from helpers import open_connection, open_database
 from persistent.mapping import PersistentMapping
 from ZODB.Connection import TransactionMetaData
@@ -11,6 +13,8 @@ from ZODB.serialize import ObjectWriter
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage
+from tidemark_zodb.pool import Endpoint
+from tidemark_zodb.scans import PinnedSnapshot
 
 
 def create_with_chosen_oid(storage, oid):
@@ -97,3 +101,13 @@ def test_details_of_allocated_objects_leave_no_gap(deployment):
             database.storage.tpc_vote(commit)
             database.storage.tpc_finish(commit)
         assert u64(database.storage.new_oid()) < 2**20
+
+
+@expected_failure(bug=1382, message="ConflictError")
+def test_chosen_oid_may_be_that_of_earlier_details(deployment):
+    with open_database(deployment) as database:
+        with database.transaction("edit") as connection:
+            connection.root()["title"] = "first"
+        with closing(PinnedSnapshot(Endpoint(deployment.socket_path, 60))) as snapshot:
+            references = snapshot.pool.call(methodcaller("load_references", z64, snapshot.token))
+        create_with_chosen_oid(database.storage, u64(references[-1]))
