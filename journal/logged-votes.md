@@ -43,9 +43,24 @@ logged vote, the writers of those objects wait for 17 s instead of 2 s, and ZODB
 
 The simulation's fixed seeds also passed once with every two-phase vote logged. It does not repeat votes under a new commit ID; `LoggedVoteTest` does.
 
+## Renewal
+
+A repetition can take longer than the 15 s although its worker is back: it [waits for the agent's heap](bugs/bug-1340-waiting-competitor-blocks-a-repeated-vote.md), or
+[uploads its blobs again](bugs/bug-1341-chunked-small-blobs-lose-a-logged-vote.md). Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| A priority at each place where it can wait | Bug 1311 got one, and bug 1340 followed. It does nothing for uploads |
+| A longer timeout | A dead host would block its objects for that long |
+| A small vote takes over the locks first | The agent's client repeats a vote that was ended, so the two would take the locks from each other |
+| **An outcome query for the lost vote restarts the timeout** | Chosen. The worker sends one anyway, and no message changes. Servers of 0.4 only answer it |
+
+A thread of the worker sends the query once a second during a repetition, since the caller's own thread is blocked. A repetition of under a second sends none. Each
+query takes one round through the cluster. The locks end 15 s after the last one, and 60 s after the loss at the latest, like a granted vote. Other commits are unchanged.
+
 ## What remains
 
-- The locks are lost if the repetition takes over 15 s, for example because it uploads large blobs again, waits behind the agent's limit of 128 votes,
-  or [does not fit the agent's heap](bugs/bug-1311-repeated-vote-waits-for-heap.md) beside its competitors.
-- A vote of over 16,384 locks is not logged, nor one beyond 65,536 in all.
+- The locks are lost if the worker is [not back within 15 s](bugs/bug-1380-lost-vote-outlasts-its-locks.md), or its repetition ends over 60 s after the loss.
+- If a repetition is itself lost after it has taken over the locks, but before its reply, the worker does not know its commit ID and cannot renew them.
+- A vote of [over 16,384 contended locks](bugs/bug-1381-large-vote-is-not-logged.md) is not logged, nor one beyond 65,536 in all.
 - Java's `vote()` is not logged. Its client repeats a lost vote at once, but a competitor can be faster.

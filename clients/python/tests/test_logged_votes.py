@@ -11,10 +11,16 @@ from test_blobs import CONTENT, read_blob
 from transaction.interfaces import TransientError
 from ZODB.blob import Blob
 
+from tidemark_zodb.agent import AgentConnection
+
 
 def get_format_level(deployment):
     status = deployment.run("status", "--servers", deployment.servers, "--format", "json")
     return json.loads(status)["formatLevel"]
+
+
+def list_thread_names():
+    return [thread.name for thread in threading.enumerate()]
 
 
 def kill_agent(deployment):
@@ -67,3 +73,32 @@ def test_competitor_does_not_overtake_a_lost_vote(create_deployment, inject_faul
         with pytest.raises(TransientError):
             competitors[0].result()
         assert (root["order"], read_blob(root["receipt"])) == ("paid", CONTENT)
+
+
+def test_slow_repetition_renews_the_locks_of_the_lost_vote(deployment, monkeypatch):
+    """``LoggedVoteTest`` checks that an outcome query restarts their timeout."""
+
+    def record_query(connection, commit_id):
+        tid = resolve_commit(connection, commit_id)
+        queried_ids.append(commit_id)
+        return tid
+
+    def delay_repetition(connection, details, writes, checks, snapshot, options, *arguments):
+        if options.is_repetition:
+            wait_until(lambda: len(queried_ids) >= 3)
+        commit_id = vote(connection, details, writes, checks, snapshot, options, *arguments)
+        voted_ids.append(commit_id)
+        return commit_id
+
+    vote, resolve_commit = AgentConnection.vote, AgentConnection.resolve_commit
+    voted_ids, queried_ids = [], []
+    with open_database(deployment, timeout=120) as database:
+        monkeypatch.setattr(AgentConnection, "vote", delay_repetition)
+        monkeypatch.setattr(AgentConnection, "resolve_commit", record_query)
+        manager, root = open_connection(database)
+        with manager as current:
+            root["order"] = "paid"
+            current.join(Resource(on_finish=deployment.restart_agent))
+        wait_until(lambda: "tidemark-lock-renewal" not in list_thread_names())
+        assert set(queried_ids) == {voted_ids[0]}
+        assert root["order"] == "paid"

@@ -25,6 +25,7 @@ from tidemark_zodb.agent import (
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
+from tidemark_zodb.lock_renewal import renew_logged_locks
 from tidemark_zodb.metadata import STATE_LABEL, CommitDetails, encode_stored_details
 from tidemark_zodb.oids import BLOB_OID_DISTANCE, skip_chosen_oids
 from tidemark_zodb.pool import ConnectionPool
@@ -291,13 +292,19 @@ class PendingCommit:
     def _repeat_vote(self) -> None:
         """Another vote may hold its locks for longer than the agent waits for them."""
         deadline = time.monotonic() + _MAX_VOTE_SECONDS
-        while True:
-            try:
-                self._vote_until_granted()
-                return
-            except UnavailableError:
-                if time.monotonic() >= deadline or not self._is_cluster_available():
-                    raise
+        assert self._resources is not None
+        with (
+            renew_logged_locks(self._pool.endpoint, self._commit_id, deadline)
+            if self._resources.logged_locks_id
+            else contextlib.nullcontext()
+        ):
+            while True:
+                try:
+                    self._vote_until_granted()
+                    return
+                except UnavailableError:
+                    if time.monotonic() >= deadline or not self._is_cluster_available():
+                        raise
 
     def _is_cluster_available(self) -> bool:
         with contextlib.suppress(UnavailableError):

@@ -32,6 +32,7 @@ final class VoteMemory {
   private long completeBytes;
   private @Nullable Charge priorityCharge;
   private boolean isPriorityWaiting;
+  private int waitingRepetitionCount;
 
   VoteMemory(long heapBytes, Duration waitTimeout) {
     this.heapBytes = heapBytes;
@@ -102,8 +103,8 @@ final class VoteMemory {
     }
 
     /**
-     * Lets the next request use the heap that others leave free. It repeats a lost vote, for whose
-     * logged locks complete commits may be waiting.
+     * Lets the next request use the heap that others leave free, and take the priority before them.
+     * It repeats a lost vote, for whose logged locks complete commits may be waiting.
      */
     void markAsRepetition() {
       isRepetition = true;
@@ -165,10 +166,12 @@ final class VoteMemory {
         long remainingNanos = waitTimeout.toNanos() - waitedNanos;
         long startNanos = System.nanoTime();
         isPriorityWaiting |= equals(priorityCharge);
+        waitingRepetitionCount += isRepetition ? 1 : 0;
         try {
           TimeUnit.NANOSECONDS.timedWait(VoteMemory.this, remainingNanos);
         } finally {
           isPriorityWaiting &= !equals(priorityCharge);
+          waitingRepetitionCount -= isRepetition ? 1 : 0;
           waitedNanos += Math.max(1, System.nanoTime() - startNanos);
         }
         if (remainingNanos <= 0) {
@@ -183,7 +186,7 @@ final class VoteMemory {
       if (hasSharedRoom(byteCount)) {
         return true;
       }
-      if (priorityCharge == null) {
+      if (priorityCharge == null && (isRepetition || waitingRepetitionCount == 0)) {
         priorityCharge = this;
       }
       return equals(priorityCharge) && (isWithinLimit(byteCount) || completeBytes == 0);

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.UnavailableException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +73,33 @@ class VoteMemoryTest {
 
     repetition.releaseAbove(0);
     assertThatThrownBy(() -> repetition.addBytes(2 * MIB)).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void waitingRepetitionTakesThePriorityBeforeOtherCommits() throws Exception {
+    VoteMemory waitingMemory = new VoteMemory(HEAP_BYTES, Duration.ofMinutes(2));
+    VoteMemory.Charge priorityHolder = waitingMemory.createCharge();
+    priorityHolder.addBytes(30 * MIB);
+    VoteMemory.Charge repetition = waitingMemory.createCharge();
+    repetition.markAsRepetition();
+    VoteMemory.Charge competitor = waitingMemory.createCharge();
+    BlockingQueue<VoteMemory.Charge> admittedCharges = new LinkedBlockingQueue<>();
+    for (VoteMemory.Charge charge : List.of(competitor, repetition)) {
+      Callable<Boolean> worker =
+          () -> {
+            charge.addBytes(30 * MIB);
+            return admittedCharges.add(charge);
+          };
+      Thread thread = Thread.ofPlatform().daemon().start(new FutureTask<>(worker));
+      while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+    }
+
+    priorityHolder.releaseAbove(0);
+    assertThat(admittedCharges.take()).isSameAs(repetition);
+    repetition.markComplete();
+    assertThat(admittedCharges.take()).isSameAs(competitor);
   }
 
   @Test

@@ -226,7 +226,7 @@ final class CommitCoordinator implements PrimaryEndpoint {
 
   /** After the fence is applied, the change log's answer can never change (P7). */
   private void queryOutcome(CommitId commitId, Consumer<PrimaryReply> reply) {
-    votes.cancel(commitId);
+    votes.cancelForOutcomeQuery(commitId);
     Runnable search = () -> reply.accept(findOutcome(commitId));
     fences.fenceCommit(commitId, () -> context.catchUpExecutor().execute(search), reply);
   }

@@ -3,14 +3,17 @@ package dev.tidemark.server.commit;
 import dev.tidemark.protocol.CommitId;
 import dev.tidemark.protocol.Limits;
 import dev.tidemark.protocol.Message.Vote;
+import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.server.commit.lock.LockSet;
 import dev.tidemark.server.commit.lock.LockTable;
 import dev.tidemark.server.state.Command;
 import dev.tidemark.server.state.FormatLevels;
 import dev.tidemark.server.state.LoggedLocks;
+import dev.tidemark.storage.StoreReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class LoggedVotes {
   /** A vote's locks fit into one log entry beside a commit. */
   private static final int MAX_VOTE_LOCKS = 1 << 14;
+
+  /** Above this, the search for uncontended locks would stall the commit scheduler. */
+  private static final int MAX_FILTERED_LOCKS = 1 << 18;
 
   /** Every checkpoint has all logged locks, and no budget of the heap counts the orphaned ones. */
   private static final int MAX_TOTAL_LOCKS = 1 << 16;
@@ -45,6 +51,7 @@ final class LoggedVotes {
 
     boolean isApplied;
     long expiryNanos;
+    long maxExpiryNanos;
 
     Entry(LoggedLocks locks) {
       this.locks = locks;
@@ -110,15 +117,29 @@ final class LoggedVotes {
     if (vote.loggedLocksId() == 0
         || !vote.commitId().equals(latestVoteIds.get(vote.loggedLocksId()))
         || context.state().get().getFormatLevel() < FormatLevels.RELEASE_0_5
-        || admission.getLocks().countLocks()
-            > Math.min(MAX_VOTE_LOCKS, MAX_TOTAL_LOCKS - totalLockCount)) {
+        || admission.getLocks().countLocks() > MAX_FILTERED_LOCKS) {
       return null;
     }
     LockSet locks = admission.getFootprint().createLocks(context.validation());
-    return locks.maps().isEmpty()
+    if (!locks.maps().isEmpty()) {
+      return null;
+    }
+    int maxLockCount = Math.min(MAX_VOTE_LOCKS, MAX_TOTAL_LOCKS - totalLockCount);
+    if (locks.countLocks() > maxLockCount) {
+      locks = omitUncontendedLocks(locks);
+    }
+    return locks.countLocks() <= maxLockCount
         ? new LoggedLocks(
             vote.loggedLocksId(), vote.commitId(), locks.exclusiveIds(), locks.sharedIds())
         : null;
+  }
+
+  /** No other client knows the OIDs of a vote's new objects, its uploads and their chunks. */
+  private LockSet omitUncontendedLocks(LockSet locks) {
+    StoreReader store = context.validation().store();
+    return locks.withoutObjects(
+        oid -> store.getCurrentTid(oid) == 0 || store.getCurrentKind(oid) == ObjectKind.BLOB_UPLOAD,
+        oid -> store.getCurrentKind(oid) == ObjectKind.BLOB_CHUNK);
   }
 
   /** Calls {@code onApplied} once every later primary has {@code locks}, unless the term ends. */
@@ -154,12 +175,27 @@ final class LoggedVotes {
 
   /** Releases the orphaned locks that the vote {@code commitId} has held, if any. */
   void abortLostVote(CommitId commitId) {
+    Entry entry = findOrphanedEntry(commitId);
+    if (entry != null) {
+      releaseLocks(entry, Objects.requireNonNull(entry.orphanRequest));
+    }
+  }
+
+  /** Restarts the timeout of the orphaned locks that the vote {@code commitId} has held, if any. */
+  void renewLostVote(CommitId commitId) {
+    Entry entry = findOrphanedEntry(commitId);
+    if (entry != null) {
+      restartTimeout(entry);
+    }
+  }
+
+  private @Nullable Entry findOrphanedEntry(CommitId holderId) {
     for (Entry entry : entriesById.values()) {
-      if (entry.orphanRequest != null && entry.holderId.equals(commitId)) {
-        releaseLocks(entry, entry.orphanRequest);
-        return;
+      if (entry.orphanRequest != null && entry.holderId.equals(holderId)) {
+        return entry;
       }
     }
+    return null;
   }
 
   /** Leaves the logged locks to the next primary. */
@@ -171,11 +207,18 @@ final class LoggedVotes {
     LockSet locks = new LockSet(entry.locks.exclusiveIds(), entry.locks.sharedIds(), List.of());
     LockTable.Request request = new LockTable.Request(locks, false, () -> {}, () -> {});
     entry.orphanRequest = request;
-    long timeoutNanos = Limits.LOST_VOTE_TIMEOUT.toNanos();
-    entry.expiryNanos = context.scheduler().getNanos() + timeoutNanos;
+    entry.maxExpiryNanos = context.scheduler().getNanos() + Limits.MAX_VOTE_DURATION.toNanos();
+    restartTimeout(entry);
+    return request;
+  }
+
+  private void restartTimeout(Entry entry) {
+    long nowNanos = context.scheduler().getNanos();
+    long timeoutNanos =
+        Math.clamp(entry.maxExpiryNanos - nowNanos, 0, Limits.LOST_VOTE_TIMEOUT.toNanos());
+    entry.expiryNanos = nowNanos + timeoutNanos;
     long id = entry.locks.id();
     context.scheduler().schedule(timeoutNanos, () -> expireIfDue(id));
-    return request;
   }
 
   private void expireIfDue(long id) {

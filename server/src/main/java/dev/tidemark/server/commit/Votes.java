@@ -184,8 +184,14 @@ final class Votes {
     loggedVotes.abortLostVote(commitId);
   }
 
+  /** Like {@link #cancel}, and renews the vote's logged locks: its owner prepares a repetition. */
+  void cancelForOutcomeQuery(CommitId commitId) {
+    cancel(commitId);
+    loggedVotes.renewLostVote(commitId);
+  }
+
   /** Ends a granted or waiting vote. One that is being validated or finished ends by itself. */
-  void cancel(CommitId commitId) {
+  private void cancel(CommitId commitId) {
     PendingCommit commit = commits.get(commitId);
     if (commit != null && commit.stage == Stage.GRANTED) {
       commit.release();

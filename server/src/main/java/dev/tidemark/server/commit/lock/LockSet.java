@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -118,6 +119,21 @@ public record LockSet(long[] exclusiveIds, long[] sharedIds, List<MapFootprint> 
       mapsByRoot.compute(rootOid, MapFootprint::createFullRangeCheck);
     }
     return new LockSet(exclusiveIds, sharedIds, List.copyOf(mapsByRoot.values()));
+  }
+
+  /**
+   * Returns the locks without the exclusive ones of the OIDs that match {@code omitsExclusive}, and
+   * the shared ones of those that match {@code omitsShared}. It must have no {@code maps}.
+   */
+  public LockSet withoutObjects(LongPredicate omitsExclusive, LongPredicate omitsShared) {
+    return new LockSet(
+        omitObjects(exclusiveIds, omitsExclusive), omitObjects(sharedIds, omitsShared), maps);
+  }
+
+  private static long[] omitObjects(long[] lockIds, LongPredicate omitsOid) {
+    return LongStream.of(lockIds)
+        .filter(lockId -> lockId <= ALL_NODES_LOCK || !omitsOid.test(Math.max(lockId, ~lockId)))
+        .toArray();
   }
 
   @Override
