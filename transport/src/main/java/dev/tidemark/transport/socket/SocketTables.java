@@ -21,31 +21,58 @@ final class SocketTables {
   private static final int INODE_COLUMN = 9;
   private static final int WORD_DIGITS = 8;
 
+  /**
+   * A listing is no snapshot: it can omit an open socket if others close between two of its pages.
+   */
+  private static final int MAX_CONNECTION_SCAN_COUNT = 3;
+
+  interface TableReader {
+    String readTable(Path file) throws IOException;
+  }
+
   private SocketTables() {}
 
   /** See {@link SocketOwners#getOwner}. */
   static int getOwner(InetSocketAddress source, InetSocketAddress destination) throws IOException {
-    return findOwner((from, to) -> from.equals(source) && to.equals(destination));
+    return getOwner(source, destination, Files::readString);
   }
 
-  /** See {@link SocketOwners#getListenerOwner}. */
+  static int getOwner(InetSocketAddress source, InetSocketAddress destination, TableReader reader)
+      throws IOException {
+    return findOwner(
+        reader,
+        MAX_CONNECTION_SCAN_COUNT,
+        (from, to) -> from.equals(source) && to.equals(destination));
+  }
+
+  /**
+   * See {@link SocketOwners#getListenerOwner}. It scans once, because each attempt to reach a
+   * stopped server misses.
+   */
   static int getListenerOwner(InetSocketAddress address) throws IOException {
     return findOwner(
+        Files::readString,
+        1,
         (from, to) ->
             to.getPort() == 0
                 && from.getPort() == address.getPort()
                 && (from.equals(address) || from.getAddress().isAnyLocalAddress()));
   }
 
-  private static int findOwner(BiPredicate<InetSocketAddress, InetSocketAddress> filter)
+  private static int findOwner(
+      TableReader reader,
+      int maxScanCount,
+      BiPredicate<InetSocketAddress, InetSocketAddress> filter)
       throws IOException {
-    for (Path file : FILES.stream().filter(Files::exists).toList()) {
-      for (String line : Files.readString(file).lines().skip(1).toList()) {
-        String[] columns = line.strip().split(" +", -1);
-        if (filter.test(
-                parseAddress(columns[SOURCE_COLUMN]), parseAddress(columns[DESTINATION_COLUMN]))
-            && !columns[INODE_COLUMN].equals("0")) {
-          return Integer.parseUnsignedInt(columns[USER_ID_COLUMN]);
+    for (int scanCount = 0; scanCount < maxScanCount; scanCount++) {
+      for (Path file : FILES.stream().filter(Files::exists).toList()) {
+        for (String line : reader.readTable(file).lines().skip(1).toList()) {
+          String[] columns = line.strip().split(" +", -1);
+          if (filter.test(
+                  parseAddress(columns[SOURCE_COLUMN]), parseAddress(columns[DESTINATION_COLUMN]))
+              && !columns[INODE_COLUMN].equals("0")) {
+            return Integer.parseUnsignedInt(columns[USER_ID_COLUMN]);
+          }
         }
       }
     }

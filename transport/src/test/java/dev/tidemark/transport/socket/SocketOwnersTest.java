@@ -8,6 +8,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -43,6 +48,22 @@ class SocketOwnersTest {
       client.close();
 
       assertThatThrownBy(() -> lookup.getOwner(source, destination)).hasMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void connectionThatOneScanOmitsHasAnOwner() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+      Set<Path> scannedFiles = new HashSet<>();
+
+      int userId =
+          SocketTables.getOwner(
+              (InetSocketAddress) client.getLocalSocketAddress(),
+              (InetSocketAddress) client.getRemoteSocketAddress(),
+              file -> scannedFiles.add(file) ? "" : Files.readString(file));
+
+      assertThat(userId).isEqualTo(SocketOwners.getProcessUserId());
     }
   }
 
