@@ -6,6 +6,7 @@ import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Retries;
 import dev.tidemark.benchmark.workload.Dataset;
 import dev.tidemark.benchmark.workload.Payloads;
+import dev.tidemark.client.HistoryDivergedException;
 import dev.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Rolls back the disk of a sole server, which loses saved commits by definition, and checks that
- * the clients notice: a running one must fail, and a restarted one must discard its cache.
+ * the clients notice: a running one must fail, and a restarted one must refuse to start.
  */
 final class RollbackCheck {
   private static final long LOST_WRITE_ID = 1;
@@ -29,10 +30,10 @@ final class RollbackCheck {
     LocalCluster servers = cluster.getServers();
     List<String> problems = new ArrayList<>();
     cluster.saveDisk(0);
-    try (DriverClient running = driver.connect("running", Fleet.MIN_CACHE_BYTES)) {
+    try (DriverClient running = connectClient(driver, "running")) {
       long survivingWriteId = readWriteId(running, oid);
       overwrite(running, oid);
-      try (DriverClient restarted = driver.connect("restarted", Fleet.MIN_CACHE_BYTES)) {
+      try (DriverClient restarted = connectClient(driver, "restarted")) {
         readWriteId(restarted, oid);
       }
       servers.killServer(0);
@@ -41,8 +42,11 @@ final class RollbackCheck {
       cluster.deleteMarker(0);
       servers.start();
       // The new history passes the lost TID, so comparing TIDs alone cannot reveal the rollback.
-      try (DriverClient fresh = driver.connect("fresh", Fleet.MIN_CACHE_BYTES)) {
+      try (DriverClient fresh = connectClient(driver, "fresh")) {
         overwrite(fresh, oid + 1);
+        if (readWriteId(fresh, oid) != survivingWriteId) {
+          problems.add("a new client read a version that was rolled back");
+        }
       }
       try {
         readWriteId(running, oid);
@@ -50,13 +54,17 @@ final class RollbackCheck {
       } catch (DriverClient.DivergedException _) {
         // As promised.
       }
-      try (DriverClient restarted = driver.connect("restarted", Fleet.MIN_CACHE_BYTES)) {
-        if (readWriteId(restarted, oid) != survivingWriteId) {
-          problems.add("a restarted client served a cached version that was rolled back");
-        }
+      try (DriverClient _ = connectClient(driver, "restarted")) {
+        problems.add("a client restarted although its cache has a commit that was rolled back");
+      } catch (HistoryDivergedException _) {
+        // As promised.
       }
     }
     return problems;
+  }
+
+  private static DriverClient connectClient(Driver driver, String name) {
+    return Retries.repeatWhileUnavailable(() -> driver.connect(name, Fleet.MIN_CACHE_BYTES));
   }
 
   private static void overwrite(DriverClient client, long oid) {

@@ -13,14 +13,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real server processes under load. */
 @StartsProcesses
 final class TortureCommandTest {
+  /** A run with one voter also rolls its disk back, and checks that the clients notice. */
   @ParameterizedTest
-  @ValueSource(strings = {"kill-primary", "kill-all"})
-  void keepsAcknowledgedCommitsAfterSigkill(String fault, @TempDir Path directory) {
+  @CsvSource({"kill-primary, 3", "kill-all, 3", "kill-all, 1"})
+  void keepsAcknowledgedCommitsAfterSigkill(String fault, int voterCount, @TempDir Path directory) {
     StringWriter output = new StringWriter();
     int exitCode =
         Commands.createCommandLine(new TortureCommand())
@@ -28,6 +29,7 @@ final class TortureCommandTest {
             .execute(
                 "--faults",
                 fault,
+                "--voters=" + voterCount,
                 "--duration=1",
                 "--clients=4",
                 "--format=json",
