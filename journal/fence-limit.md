@@ -25,7 +25,8 @@ Any bounded state must refuse more IDs than were queried, or refuse queries.
 
 ## What remains
 
-After 32,768 distinct queries without any commit in between, further ones are refused until a commit succeeds. Their clients report an unknown outcome, which `resolveCommit` answers later.
+After 32,768 distinct queries without any commit in between, further ones are refused until a commit succeeds. Their clients report an unknown outcome, which `resolveCommit` answers later
+([bug 1424](bugs/bug-1424-idle-database-refuses-outcome-queries.md)).
 
 ## Tests
 

@@ -66,10 +66,11 @@ With one carrier, every request passes to the event loop. The same experiment wi
 
 Locks outside the client can still have an unmounted waiter in front: that of the application's logger, when the session logs a
 disconnection, and the bins of a `ConcurrentHashMap`, such as that of `SnapshotPins`. That needs three threads at one lock at
-the moment at which all carriers become busy, and was not seen. It lasts until a carrier is free.
+the moment at which all carriers become busy, which a test arranges ([bug 1421](bugs/bug-1421-logger-blocks-client.md)). It lasts until a carrier is free.
 
 The limit counts the pins of one copy of the library, against the parallelism that the system properties give. It does not see a
-second copy in another class loader, the application's own pins, or a later `VirtualThreadSchedulerMXBean.setParallelism`.
+second copy in another class loader, the application's own pins, or a later `VirtualThreadSchedulerMXBean.setParallelism`
+([bug 1422](bugs/bug-1422-lowered-parallelism.md)).
 
 ## Full heaps
 

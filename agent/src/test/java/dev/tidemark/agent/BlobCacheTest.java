@@ -3,6 +3,7 @@ package dev.tidemark.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +47,21 @@ class BlobCacheTest {
     assertThat(first).exists();
     requestFile(cache, "third");
     assertThat(first).doesNotExist();
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1428, message = "the file that the other agent has just served")
+  void keepsAFileThatAnotherAgentHasRecentlyServed() throws IOException {
+    BlobCache otherCache = openCache();
+    requestFile(otherCache, "first");
+    BlobCache cache = openCache();
+    now = now.plus(Duration.ofHours(1));
+    Path first = requestFile(otherCache, "first");
+
+    requestFile(cache, "second");
+    requestFile(cache, "third");
+
+    assertThat(first).as("the file that the other agent has just served").exists();
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.tidemark.protocol.Message.Vote;
 import dev.tidemark.protocol.Message.Voted;
 import dev.tidemark.protocol.Write;
 import dev.tidemark.server.state.CheckpointCodec;
+import dev.tidemark.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,19 @@ class FenceLimitTest {
     server.scheduler.runFor(Duration.ofSeconds(1));
     assertRefused(client.call(query), ErrorCode.NOT_SAVED);
     assertThat(measureCheckpointBytes()).isLessThan(4096);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1424, message = "the outcome in an idle database")
+  void idleDatabaseAnswersAQueryBeyondTheLimitOnFences() {
+    assertRefused(queryOutcomes(client.watermark, MAX_FENCE_COUNT), ErrorCode.NOT_SAVED);
+    QueryOutcome query = new QueryOutcome(createCommitId(client.watermark));
+    var _ = client.call(query);
+    server.scheduler.runFor(Duration.ofMinutes(10));
+
+    assertThat(((Refused) client.call(query)).code())
+        .as("the outcome in an idle database")
+        .isEqualTo(ErrorCode.NOT_SAVED);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.tidemark.testing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an application in a JVM of its own, in which it can exhaust the heap. */
@@ -14,19 +16,21 @@ public final class FullHeap {
   private FullHeap() {}
 
   /** Returns the output of {@code mainClass}, which must exit with 0. */
-  public static String runApplication(Class<?> mainClass) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(
+  public static String runApplication(Class<?> mainClass, String... jvmOptions)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx24m",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName())
-            .redirectErrorStream(true)
-            .start();
+                System.getProperty("java.class.path")));
+    command.addAll(List.of(jvmOptions));
+    command.add(mainClass.getName());
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     int exitCode = process.waitFor();
     if (exitCode != 0) {

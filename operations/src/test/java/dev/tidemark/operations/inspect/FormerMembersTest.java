@@ -7,6 +7,7 @@ import dev.tidemark.objects.Index;
 import dev.tidemark.objects.ObjectDatabase;
 import dev.tidemark.objects.Ref;
 import dev.tidemark.operations.CommandOutcome;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,23 @@ final class FormerMembersTest {
       assertThat(runVerify(server).output())
           .contains("Object %s refers to object %s,".formatted(holder.oid(), target.oid()))
           .contains(": 1 problem");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1425, message = "which does not exist")
+  void verifyPassesAfterTheDeletionOfAFormerMember() {
+    try (EmbeddedServer server = EmbeddedServer.start();
+        TidemarkClient client = server.createClientBuilder().connect()) {
+      ObjectDatabase database = ObjectDatabase.open(client, Article.class);
+      var articles = database.openCollection("articles", Article.class, BY_TITLE);
+      Ref<Article> member = database.run(tx -> articles.insert(tx, new Article("a", List.of())));
+      articles.dropIndex("byTitle");
+      database.run(tx -> tx.delete(tx.getRoot("articles", Object.class)).removeRoot("articles"));
+
+      database.run(tx -> tx.delete(member));
+
+      assertThat(runVerify(server).output()).contains(": 0 problems.");
     }
   }
 

@@ -3,14 +3,17 @@ package dev.tidemark.transport.socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.base.concurrent.SpinLock;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testing.FullHeap;
 import dev.tidemark.testing.StartsProcesses;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 
 /** A virtual thread that gets no carrier stops no other thread. */
@@ -53,8 +56,16 @@ class BusyCarriersTest {
     assertThat(FullHeap.runApplication(WaitersInLimitedPool.class)).contains("Tasks ended: true");
   }
 
+  @Test
+  @ExpectedFailure(bug = 1422, message = "Tasks ended: false")
+  void tasksThatWaitForAVirtualThreadLeaveItACarrierAfterTheParallelismIsLowered()
+      throws Exception {
+    assertThat(FullHeap.runApplication(WaitersAfterLoweredParallelism.class))
+        .contains("Tasks ended: true");
+  }
+
   /** Blocks a task of each of four schedulers until a later virtual thread has run. */
-  private static void runTasksThatWaitForAVirtualThread() throws Exception {
+  private static void runTasksThatWaitForAVirtualThread(Duration timeout) throws Exception {
     int schedulerCount = 4;
     CountDownLatch startedTasks = new CountDownLatch(schedulerCount);
     CountDownLatch endedTasks = new CountDownLatch(schedulerCount);
@@ -70,9 +81,9 @@ class BusyCarriersTest {
                     endedTasks.countDown();
                   }));
     }
-    boolean started = startedTasks.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    boolean started = startedTasks.await(timeout.toSeconds(), TimeUnit.SECONDS);
     Thread.startVirtualThread(() -> permits.release(schedulerCount));
-    boolean ended = started && endedTasks.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    boolean ended = started && endedTasks.await(timeout.toSeconds(), TimeUnit.SECONDS);
     System.out.println("Tasks ended: " + ended);
   }
 
@@ -118,7 +129,7 @@ class BusyCarriersTest {
 
     static void main() throws Exception {
       setCarrierCount(1);
-      runTasksThatWaitForAVirtualThread();
+      runTasksThatWaitForAVirtualThread(TIMEOUT);
     }
   }
 
@@ -127,7 +138,7 @@ class BusyCarriersTest {
 
     static void main() throws Exception {
       setCarrierCount(3);
-      runTasksThatWaitForAVirtualThread();
+      runTasksThatWaitForAVirtualThread(TIMEOUT);
     }
   }
 
@@ -136,7 +147,18 @@ class BusyCarriersTest {
 
     static void main() throws Exception {
       System.setProperty("jdk.virtualThreadScheduler.maxPoolSize", "2");
-      runTasksThatWaitForAVirtualThread();
+      runTasksThatWaitForAVirtualThread(TIMEOUT);
+    }
+  }
+
+  static final class WaitersAfterLoweredParallelism {
+    private WaitersAfterLoweredParallelism() {}
+
+    static void main() throws Exception {
+      setCarrierCount(3);
+      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).setParallelism(2);
+      // The deadlock is permanent, so the expected failure takes the whole timeout.
+      runTasksThatWaitForAVirtualThread(Duration.ofSeconds(2));
     }
   }
 
