@@ -174,4 +174,5 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Three intermittent test failures](intermittent-socket-tests.md)
 - [A first build failed on a missing `.part` file](parallel-maven-downloads.md)
 - [Contradictions in the manual, and promises that it had dropped](manual-contradictions.md)
+- [The generic tests, on release 0.4](generic-tests.md)
 - [Review of the checks that were changed after they had failed](changed-checks.md)

@@ -131,4 +131,4 @@ The deltas alone (ecb90e44 against bd9f2bba, one pair) are both the gain and tha
 | The store's random tests of merges, compaction, crashes and copies | Three commits in four now have logged deltas |
 | Simulation: 30% of the runs have objects whose versions share 300 to 900 bytes, and failing disks damage their bases | 16,550 seeds with 188,000 applied deltas gave no loss, wrong answer or stopped server. Five made no progress. In four, the simulator kept a slow link's rate for its backlog after the fault, which is fixed. In one, such objects exceeded a pool of 4 KiB for all connections, which remains |
 | Recorded histories of server processes under kills, partitions, damaged records, lost disks and restores; one with a rolling upgrade from 0.4 under its clients | No violation that involves deltas |
-| A tester | [Bug 1170](bugs/bug-1170-copy-of-deltas-is-quadratic.md). The review had asked whether each reader of the skip address stays correct, but not what it costs |
+| A model's independent test | [Bug 1170](bugs/bug-1170-copy-of-deltas-is-quadratic.md). The review had asked whether each reader of the skip address stays correct, but not what it costs |

@@ -47,7 +47,7 @@ overload is a queue that keeps growing while it is served.
 Reading the code found three more faults before they were run. Maxima of a slowly rising, healthy load added up, so that one later stall started the limit. The limit outlasted an idle period. And jobs'
 read-only transactions could be refused. The last led to the rule that only a thread's first read or miss is refused.
 
-That rule was thought to exempt every pool, and [did not](bugs/bug-1190-fixed-pool-is-refused.md). A tester also got honest reads refused beside a [stalled log](bugs/bug-1191-outage-starts-overload-limit.md)
+That rule was thought to exempt every pool, and [did not](bugs/bug-1190-fixed-pool-is-refused.md). A model's test also got honest reads refused beside a [stalled log](bugs/bug-1191-outage-starts-overload-limit.md)
 and in a [burst](bugs/bug-1194-burst-is-refused.md).
 
 Waits for commits are not counted. The primary sheds those itself, and a slow disk must not get reads refused.

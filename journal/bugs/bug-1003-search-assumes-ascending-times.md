@@ -16,5 +16,5 @@
     time before it, because a standalone server accepts a corrected wall clock only after 10 minutes. Of more than 256 steps, the oldest merge.
 - **Rejected:** A scan of all later commits makes `beginAt` linear in the log. A pointer to the last step in each commit record costs bytes in every commit.
 - **Cost:** 22 to 54 ns for each applied commit (five loops of 10 million, on a busy machine), and 20 bytes of the checkpoint plus 24 for each step. `undo --until` reads the matching commits after that time too. Times within the clock's error are refused, as a restore does.
-- **Remains:** A step that 0.4 logged has only the checks of pages, until it leaves the change log. A client of 0.4 ignores the steps.
+- **Remains:** A step that 0.4 logged has only the checks of pages, until it leaves the change log ([bug 1420](bug-1420-unrecorded-clock-step.md)). A client of 0.4 ignores the steps.
 - **Tests:** `WrongClockTest`, and `ClockHistoryTest`, which compares the steps with the order of generated times.

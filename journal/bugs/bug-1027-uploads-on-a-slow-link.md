@@ -6,4 +6,6 @@
   cancelled shortly before their end. The same held for one large commit, for a vote, and for the requests in the client's own queue.
 - **Fix:** `LockWaits` notices when bytes of a request, or of one before it, have left, and restarts its timeouts and those of the queued
   requests of its kind. As for a read, that holds for two transfers, so a link that keeps breaking ends the call.
+- **Cost:** A commit on a slow link can outlast `commitTimeout` while its bytes move. [The design](../timeouts-measure-silence.md#cost) has
+  the work for each request.
 - **Tests:** `SlowUploadTest`, and the uploads of [`SlowTransfersTest`](../timeouts-measure-silence.md).

@@ -8,4 +8,5 @@
 - **Rejected:** Changing the evaluator. Writers of 0.4 would compute other entries, and the stored expression cannot tell `editor.map(Author::name).orElse("a")` from a dereference.
   Refusing unguarded definitions would stop most applications with a condition at their first start of 0.5, for behaviour that the manual of 0.4 stated.
 - **Remains:** An index that 0.4 created keeps those keys until it is replaced. Code of 0.4 cannot declare a guarded index. In a multi-valued function, `size` or `isEmpty` of a stream counts without the failed elements.
+- **Cost:** A guarded expression has one more condition for each write, and an index of 0.4 needs a new build to get it. Not timed.
 - **Tests:** `KeyTranslatorTest.dereferenceOfNullGivesNoKey`, which compares 16 functions with the JVM on 96 records each, and the three after it. They replace `nullOnThePathGivesANullOperandWhereJavaThrows`, which asserted the bug.

@@ -6,4 +6,5 @@
 - **Cause:** A server's checkpoint stays behind during such a commit, so the base's `lastTid` preceded the start of the increments. The
   search read the base's change log only up to `lastTid`.
 - **Fix:** It reads it up to the start of the increments, and refuses the time if the log ends earlier.
+- **Cost:** The search reads more of the base's change log. A time that this log does not reach is now refused. Not timed.
 - **Test:** `BackupStepOrderTest.timeSelectsTheCommitsBetweenACheckpointAndTheFirstIncrement`.

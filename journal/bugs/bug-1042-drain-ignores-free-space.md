@@ -7,4 +7,5 @@
   step that takes away the majority with room.
 - **Rejected:** Refusing whenever no such majority would remain. With two full voters, none could then be stopped to enlarge its disk.
 - **Remains:** A server of 0.4 does not report the field, and counts as having room.
+- **Cost:** One more field in a server's status. The five commands refuse some steps that they accepted.
 - **Test:** `FullVoterCheckTest`.

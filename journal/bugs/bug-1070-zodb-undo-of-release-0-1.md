@@ -5,4 +5,6 @@
 - **Fix:** The agent lists such a commit's links as unknown, and the undo then reads all objects that it wrote. A storage of 0.4 ignores the
   mark.
 - **Remains:** By reading: a link in a later record whose reference list is absent or wrong, as 0.2 and 0.3 could write, is still missed.
+- **Cost:** The undo loads every object that such a commit wrote. [Bug 1152](bug-1152-undo-trusts-reference-lists.md) later extended that to
+  all commits, which also covers the remainder. Not timed.
 - **Test:** `CommitPagesTest`, and `test_undo_reads_the_objects_of_a_commit_without_recorded_links`.

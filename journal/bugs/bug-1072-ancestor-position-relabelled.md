@@ -5,4 +5,5 @@
   ancestor's position then looked like lost commits.
 - **Fix:** A position keeps its cluster until a server is accepted.
 - **Remains:** A checkpoint of 0.4 names no cluster. If that release was killed in the same moment, 0.5 asks for an empty directory.
+- **Cost:** None on the path of a load or commit.
 - **Test:** `CacheLineageTest.positionKeepsItsClusterUntilAServerIsAccepted`.

@@ -4,4 +4,5 @@
 - **Cause:** Two fixes met. That of bug 705 gave the retirement's commit metadata, and another took every commit with metadata for a ZODB
   transaction.
 - **Fix:** A commit that writes only the retired set is judged by its label.
+- **Cost:** None on the path of a load or commit.
 - **Test:** `SpaceCommandsTest.undoByTimeSkipsTheCommitsOfChunksAndCollections`.

@@ -4,4 +4,5 @@
 - **Cause:** 0.4 names a first cluster's database only in the checkpoint, which the fix of bug 707 read for its own slot only.
 - **Fix:** Every slot's checkpoint names a database, after the `cluster` files.
 - **Remains:** Such a checkpoint names no cluster, so another slot does not use it to detect a rollback.
+- **Cost:** A start reads the checkpoints of the other slots for their database. Not timed.
 - **Test:** `CacheLineageTest.newSlotLearnsTheDatabaseFromASlotWithoutAClusterFile`.

@@ -4,4 +4,5 @@
 - **Cause:** The fixes of bugs 901 and 909 check the policy before the role. The command's second request, for the clients, then closed the
   connection instead of being refused.
 - **Fix:** That request needs only what the status needs. Its role check is unchanged, so only administrators get the list.
+- **Cost:** None on the path of a load or commit.
 - **Test:** `StatusWithoutQuorumTest`.

@@ -7,4 +7,5 @@
 - **Rejected:** A possessive `{2,}`. `(,,|,){2,}` matches `,,` only by undoing its first repetition.
 - **Remains:** A final `{n,}` on a group with an anchor, a back reference or a special group is still refused. The JDK ends a loop at an empty
   repetition, so `(,|^){2,}` matches nothing at the start of `,a`, and its rewritten form would match the comma.
+- **Cost:** None for other patterns. The rewritten pattern was not timed.
 - **Tests:** `SplitPatternsTest`, whose generated patterns now have counted quantifiers. One of its lines asserted the bug.

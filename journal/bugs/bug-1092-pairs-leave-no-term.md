@@ -6,4 +6,5 @@
 - **Fix:** `SelectionChoice` keeps both forms of a query, and takes the words once the pairs and all other terms exceed 32. The order of the
   calls does not change the choice.
 - **Rejected:** Reserving some terms only moves the limit. Dropping pairs would find texts that lack the word.
+- **Cost:** Such a query searches whole words, as in 0.4, and so can miss a name inside a longer word.
 - **Test:** `WordSearchTest.intersectionLooksUpPairsOnlyIfAllItsTermsFit`.

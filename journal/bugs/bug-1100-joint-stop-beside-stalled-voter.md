@@ -1,6 +1,6 @@
 # Bug 1100: after a stop of the whole cluster, a majority could wait for the third server
 
-- **Found by:** an intermittent failure of the build.
+- **Found by:** an intermittent failure of a model-written test.
 - **Symptom:** `restartedServerIsNotDegradedForItsBacklog` failed once on a host with much steal time: two of three servers did not serve
   for two minutes after a joint, clean stop. Its servers keep no log, so the cause below is inferred. The test of this entry shows the same
   symptom from that cause.

@@ -7,4 +7,5 @@
 - **Fix:** A connection's reads are charged only when they are complete, so three kinds of them could fill the pool together. Each now has a bound. Small disk reads, and the parts of large versions, each take at most
   a quarter of the pool. Versions that can only be loaded whole (patches above a frame, and repairs) are loaded one at a time, and only while the connection is writable. With real frames and heaps only the last bound applies.
 - **Failed first:** The last bound alone ended both stalls, but one seed still had 1,509 closed connections. Smaller replies of resident objects changed nothing. With all bounds, both seeds have none.
+- **Cost:** One connection loads the versions that cannot be read in parts one at a time. Not timed.
 - **Tests:** Both seeds at a010cc68, with and without the change; they do not repeat on other code. `LargeLoadTest.wholeLoadsOfOneConnectionWaitUntilItsEarlierRepliesCanLeave`.

@@ -1,4 +1,4 @@
-# A few clients' forwarded uploads got other clients' commits shed
+# Bug 1131: a few clients' forwarded uploads got other clients' commits shed
 
 - **Found by:** a model, in an overload of four clients with [`experiments/overload`](../../experiments/overload/README.md).
 - **Symptom:** The primary refused thousands of the lighter clients' edits, because "8 or more" clients had a backlog for its spool. Only four existed, and one made two thirds of the load.

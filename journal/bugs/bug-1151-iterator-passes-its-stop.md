@@ -7,4 +7,5 @@
   The exception is an object that the same storage's last complete iterator with a `start` has yielded. That is the first pass of zc.zodbdgc,
   which therefore works after a pack, and raises only if a change during its run has expired.
 - **Unchanged:** With a `start`, the state is cut at `stop`, since the next range has the rest.
+- **Cost:** Some calls that returned now raise. The storage remembers the objects of its last iterator with a `start`. Not timed.
 - **Tests:** `test_iterator_yields_nothing_after_its_stop`. `check_iterator_with_stop` now requires the exact state.

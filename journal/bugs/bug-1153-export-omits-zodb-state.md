@@ -5,5 +5,6 @@
 - **Cause:** The state's OID lies above the exported range.
 - **Fix:** The manifest has it as `clientState`, and the import's last commit creates it. That needs no new format version, as had been
   assumed: 0.4 ignores unknown fields, and the result is then the safe absent state.
+- **Cost:** One more field in an export's manifest, and one more object in the import's last commit.
 - **Test:** `test_export_carries_that_the_database_was_never_mounted`, and the imported case of
   `test_no_entry_point_collects_what_others_may_refer_to`.

@@ -7,4 +7,5 @@
 - **Fix:** A member that denies access has the role `refused`. If no primary has answered, the command then exits with the code of a denied
   permission and the member's reason, which has the ID.
 - **Rejected:** Passing the local server's ID on to the others would drop the rule that a command names the database of other hosts.
+- **Cost:** None on the path of a load or commit.
 - **Test:** `ClusterStatusTest.memberThatRefusesTheCommandIsNotReportedAsLost`.

@@ -8,4 +8,5 @@
 - **Checked by reading:** Copies and imports keep the details above the source's OIDs.
 - **Remainder:** The details could take an OID that a later commit chose, which then raised `ConflictError`. The first commit that shows a chosen
   OID now leaves [the gaps of a copy](../zodb-oid-gaps.md), once for each database.
+- **Cost:** After a collision, a commit makes one more claim and allocation. The gaps skip OIDs once for each database. Not timed.
 - **Tests:** `test_details_take_no_oid_that_their_commit_stores_or_references`, `test_details_take_no_oid_that_a_later_commit_stores`.

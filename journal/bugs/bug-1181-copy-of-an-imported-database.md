@@ -11,5 +11,6 @@
   exhausted it. A source that is an iterator is no longer scanned.
 - **Remainder:** An incremental copy, or a loop that is not ZODB's, still raised at the source's gap, since the source's new objects had the OIDs
   of the copy's details. They now start [above a second gap](../zodb-oid-gaps.md), and the copy moves its range past them.
+- **Cost:** A copy first scans its source for the highest OID. Not timed.
 - **Tests:** `test_copy_of_an_imported_database`, `test_source_that_can_be_iterated_only_once`, `test_copy_follows_a_source_past_its_skipped_oids`,
   `test_copy_keeps_its_blobs_where_the_source_has_other_objects`.

@@ -7,4 +7,5 @@
   cluster's start, so a read just before such a deletion returned the deletion again.
 - **Fix:** That fix of 1043 was undone. Its successor stores no version.
 - **Rejected without a try:** Hiding such a version in the agent. It would end these loops, but leave the iterator and every other reader that assumes an empty range.
+- **Cost:** Bug 1043 was open again until its second fix.
 - **Test:** `test_restore.py`.

@@ -1,6 +1,6 @@
-# A short burst was refused as overloaded
+# Bug 1194: a short burst was refused as overloaded
 
-- **Found by:** a model, as a tester of the [overload control](../overload-control.md). No release had the bug.
+- **Found by:** a model's independent test of the [overload control](../overload-control.md). No release had the bug.
 - **Symptom:** 20,000 virtual threads started within 0.2 s on four CPUs. Each computed for 1.3 ms and loaded one object. In 3 of 4 runs, about 11,000 reads threw "The client is overloaded".
 - **Cause (inferred, not traced):** A wait for a load lasts until its caller runs again. Callers that had their reply waited for a CPU behind the unstarted threads, so the queue of loads grew while the burst drained.
 - **Fix:** To start a limit, a client's queue counts only as far as it exceeds the virtual threads that wait for a CPU. The JVM's own limiter covers those. The case then passed 4 of 4 runs, and failed 2 of 2 with the subtraction disabled.

@@ -8,7 +8,7 @@
   999 wrapped the interceptor only in advisor beans, and retried the others anyway.
 - **Fix:** `RepeatableProxies` wraps the interceptor in every proxy that is a bean. Before a second attempt, the manager checks on the stack
   that the interceptor is wrapped, and otherwise throws `ConcurrencyFailureException`. So an unknown configuration fails closed.
-- **Failed try (1301):** The first version examined only the outermost proxy, so one inside another lost its retries. A second tester found that.
+- **Failed try (1301):** The first version examined only the outermost proxy, so one inside another lost its retries. Another model's test found that.
 - **Rejected:** Replacing `TransactionInterceptor` beans by a subclass. It misses the private one of `TransactionProxyFactoryBean`, and breaks
   the injection of an application's own subclass.
 - **Cost:** One stack walk for each retry; not timed. Frozen and opaque proxies, and those outside the context, lose their retries.

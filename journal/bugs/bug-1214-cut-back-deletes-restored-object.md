@@ -8,4 +8,5 @@
 - **Fix:** While the state says that the database has only copied transactions, every deletion counts as copied.
 - **Rejected:** Counting every deletion up to the end of the import marker. That would also hide the deletions of `tidemark import` from an
   incremental copy.
+- **Cost:** None on the path of a load or commit.
 - **Test:** `test_cut_back_keeps_an_object_that_was_restored_after_the_imported_file`.

@@ -7,10 +7,10 @@
 - **Fix:** A logged delta that follows its intact predecessor in a chunk is sent as it is, like the patch of a node. The receiver lets the chain grow as long as on the source.
   Only a store at level 4 has such deltas, and a receiver of 0.4 stops at that level's checkpoint, before any chunk.
 
-| The tester's case, a store of 271 MiB | Transferred | Receiver |
+| The original case, a store of 271 MiB | Transferred | Receiver |
 |---|---|---|
-| bc565ad8, measured by the tester | 2.09 GB | 591 MiB; never completes on 600 MiB |
-| Release 0.4, measured by the tester | 957 MB | 272 MiB, serves in 8 s |
+| bc565ad8, in the original test | 2.09 GB | 591 MiB; never completes on 600 MiB |
+| Release 0.4, in the original test | 957 MB | 272 MiB, serves in 8 s |
 | Now, on ext4 and on a tmpfs of 600 MiB | 269 MB | 272 MiB, copied in 3.5 and 2.8 s |
 
 - **Rejected:** Apply's limit of 4 to 12 deltas on the receiver. If the source's chains were not in memory, they have up to 64, and the test's copy was then 1.8 times its source.

@@ -18,5 +18,6 @@
 - **Remains:** With a `storage.min_free_space` far below the default, a new log file can leave less than the 36 MiB that a segment without garbage needs.
   By the sizes, that was the sixth run. Objects that have grown
   need more. Patches that are not overdue wait for their deadline of ten minutes.
+- **Cost:** On a nearly full disk, the compactor also rewrites segments without garbage. Not timed.
 - **Tests:** `FullStoreTest.reclaimsPatchesWithTheSpaceOfOneCompaction` frees nothing without the fix. `compactionStopsIfMergedChainsOutgrowTheFreeSpace` covers the stop.
   `reclaimsPatchesWithLessThanOneSegmentOfSpace` is expected to fail.

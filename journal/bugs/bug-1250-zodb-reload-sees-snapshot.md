@@ -5,4 +5,5 @@
   and `POSKeyError` for a new object. A FileStorage does the same.
 - **Cause:** ZODB discards its savepoints once it has stored them, and loads from the storage, which read the snapshot.
 - **Fix:** A connection's load returns what its running commit stores, merged if the vote has merged it, and the uploaded file for a blob.
+- **Cost:** Each load of a connection first checks for a running commit. Not timed.
 - **Test:** `test_object_that_is_reloaded_during_its_commit_has_the_written_state`.

@@ -5,4 +5,5 @@
   raised `FinishFailedError`, and only the other resource was saved.
 - **Cause:** A vote's locks were only in the primary's memory, and only its own agent could renew them.
 - **Fix:** [Logged votes](../logged-votes.md).
+- **Cost:** One more round through the cluster for a vote with several resources; [the design](../logged-votes.md#cost) has the figures.
 - **Tests:** `test_logged_votes.py`, `LoggedVoteTest`. The tests of a vote whose locks are gone now switch the logging off.

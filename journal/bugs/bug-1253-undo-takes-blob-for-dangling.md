@@ -6,4 +6,5 @@
 - **Cause:** After the server's refusal of the moved reference, the storage loads each target itself. The agent reports the object with a blob's bytes
   as one that has never existed.
 - **Fix:** A record's own blob is dangling only if it is deleted.
+- **Cost:** None on the path of a load or an ordinary commit.
 - **Test:** `test_undo_restores_a_blob_and_moves_a_dangling_reference_back`.

@@ -1,6 +1,6 @@
 # Bug 1254: some revisions' details last only as long as the change log (open)
 
-- **Found by:** the author of the fix of [bug 703](bug-703-expired-metadata.md), as its remainder.
+- **Found by:** the model that wrote the fix of [bug 703](bug-703-expired-metadata.md), as its remainder.
 - **Symptom:** After a restore, or a day, `history()` has `(not retained)` for a record that the storage could not parse, for a deletion, and for a revision
   of an earlier release or of `tidemark undo`. The usual source of unparsed records is a copy of a compressed or encrypted storage without its wrapper.
 - **Cause:** A record names the blob with its details in its reference list. A list with any OID counts as complete, so an unknown one must stay empty. A

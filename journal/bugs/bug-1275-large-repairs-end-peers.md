@@ -5,6 +5,7 @@
   copy has omitted takes the same path.
 - **Cause:** Only loads queued their repairs. Any other read repaired on its own thread, and a peer answered up to 256 requests at once, each with two copies of the version.
 - **Fix:** Each end admits one version above 2 MiB at a time, and a waiting read first checks whether another has repaired its version. A version of unknown size counts as large.
+- **Cost:** Repairs of versions above 2 MiB, or of unknown size, run one after another. Not timed.
 - **Test:** `LargeRepairTest`, and the case above on processes.
 
 ## What did not end a server

@@ -5,4 +5,5 @@
 - **Cause:** The threshold allowed for a daily backup, and ignored the retention.
 - **Fix:** It fires after 24 hours and 15 minutes, which leaves 45 minutes. An earlier one would fire every day for a daily backup, so the manual says
   to lower it with `--follow`.
+- **Cost:** A daily backup that is over 15 minutes late raises the alert.
 - **Test:** The last case of `alerts-test.yml`, run by `MonitoringTest`. It fails with the old threshold.

@@ -9,3 +9,5 @@
 | `undo` of a label that only blob uploads have | That no commit matches, although `changes` listed some | The message names the kinds that `undo` skips |
 
 **Test.** `MemberChangeTest.additionAtTheAddressOfAMemberNamesThatMember`. The other two changed only their text.
+
+**Cost.** None.

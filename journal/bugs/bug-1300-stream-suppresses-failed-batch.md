@@ -8,5 +8,6 @@
   logged as a skipped line for each remaining value, and a source's `run` would retry an `UnavailableException`. `buildFromSorted` uses it too.
   A load starts with an empty `run`, which refuses a call inside a transaction, and commits its batches with `runIndependently`. So an empty stream is now refused there too.
 - **Not built:** Ending the stream with `allMatch` pulls from a `Stream.concat` of `flatMap`s, which buffers again. Committing only on workers would delay an interrupt until a batch has ended.
+- **Cost:** One empty `run` for each bulk load, and one check for each element. Not timed.
 - **Tests:** `BulkLoadTest.streamCannotSuppressTheFailureOfABatch`, `failureOfABatchEndsAStreamThatSkipsItsOwnExceptions` and `sourceOfTheStreamMayRunInATransaction`,
   and one more invalid change in `PersistentSortedMapTest`.

@@ -8,4 +8,5 @@
   priority is an eighth instead of a sixteenth.
 - **Not covered:** A repetition still waits if it exceeds those limits. Making the competitor fail would free the heap, but a vote in progress cannot be cancelled
   from another connection.
+- **Cost:** While a repetition runs, commits can take seven eighths of the agent's heap instead of half.
 - **Tests:** `test_repeated_vote_passes_a_competitor_that_fills_the_heap`, `VoteMemoryTest`.

@@ -7,4 +7,5 @@
   spare capacity and keeps the check, because the count is an estimate. A larger bound on the lead was not chosen, since eviction
   gives the lead no known bound.
 - **Remains:** A checkpoint whose count is far too low, and within a ninth below a newly lowered limit, is read without sampling, and so slowly.
+- **Cost:** None beyond the remainder above.
 - **Test:** `RangeIndexTest.checkpointIsReadWithoutALongCluster` expects all 40,000 entries at the same limit. It failed without the fix.

@@ -5,3 +5,4 @@
 - **Cause:** The undo of an addition leaves 0 instead of no entry; the comparison is with the entry at the last selected commit; and no scan selects an undo that does not write the map.
 - **Fix:** The third history passes, since an unchanged map now starts the scan for undos (`UndoTest.undoesAPutAfterTheUndoOfARebuildWithEqualEntries`). The two with additions are open, and are expected failures in `UndoTest`. The first needs to know that later additions cancel each other, and the second the entry before the first conflicting write.
 - **Case:** `known-bugs/cases/UndoInPartsIsRefusedForMaps.java`.
+- **Cost:** An undo that meets an unchanged map also scans the change log for undos. Not timed.

@@ -8,4 +8,6 @@
 - **Remains:** While every copy is damaged, a revoked administrator is admitted too: nothing is left that names it, and someone must be able to reset the policy.
 - **Changed test:** `DamagedPolicyTest` required that an application connects and then has its commit refused. It now requires that it cannot connect, and makes
   the former check with an administrator.
+- **Cost:** While every copy of the policy is damaged, applications cannot read either. [The design](../access-unknown-means-refuse.md#cost)
+  has the CPU time.
 - **Tests:** `DamagedPolicyTest`, `AccessGuardsTest.policyIsRestartedDamagedAndAbsent`.

@@ -4,4 +4,5 @@
 - **Symptom:** With a server paused for 18 s, a blob's upload failed for good, although `retryTimeout` is 30 s.
 - **Cause:** `ChunkUploader` repeated only its commits. Its first snapshot and each range of OIDs waited only for `unavailableTimeout`.
 - **Fix:** All three calls go through one retry loop.
+- **Cost:** An upload in a lasting outage fails after `retryTimeout` instead of `unavailableTimeout`.
 - **Test:** `OutageTest.uploadOutlastsAnOutageLongerThanUnavailableTimeout`, at an offset for each call.

@@ -7,5 +7,6 @@
   wrapper's record. The second case covers the imports of 0.2 and 0.3, which stored no state.
 - **Same mistake (bug 1025):** `Marker` took any commit labelled `tidemark references` or `tidemark gc` for Tidemark's own, and a ZODB description can be
   such a label. It now also requires empty metadata, which no such ZODB transaction has.
+- **Cost:** None on the path of a load or commit.
 - **Tests:** `CollectionGuardsTest.headerInADatabaseWithoutZodbIsOrdinaryData`, and `ReachabilityTest` for the labels. The test of corrected lists in
   `GarbageCollectionTest` expected the refusal without ZODB, and now stores a state.

@@ -6,4 +6,5 @@
 - **Fix:** Only the expanded bytes below an OID end the range there. What the scan has skipped is loaded, so a request expands at most twice its progress. The end no longer
   depends on the addresses, which differ between members. The reported size now omits the objects beyond the end, which the next range counted again. The reproduction takes 2 s.
 - **Elsewhere:** `ExportPages` defers what exceeds its budget to ordinary loads, and the scrubber expands nothing. `loadVersionPrefix` had the same mistake ([bug 783](bug-783-index-build-reloads-members.md)).
+- **Cost:** A range loads the objects that its scan has skipped, so it expands at most twice its progress.
 - **Test:** `VerifyRangeTest.rangeOfCompressedObjectsIsFullInEveryOrderOfRecords`, which fails on 0a9530cc in descending and shuffled order.

@@ -6,4 +6,6 @@
   `updateAll`, `deleteAll`, `checkIndexes`, `migrateTypes`, undo, scans, feeds and `countByKey` use it too.
 - **Fix:** `PrefixLoader` learns the stored sizes first, and expands only what it returns ([design](../work-bounded-by-bytes.md#loading-a-prefix)). The reproduction downloads 422 MiB in 1.8 s.
   `listIncluded` now also loads the members of long included values by prefixes.
+- **Cost:** A request for the sizes before a batch of over 64 misses. A build of tiny members took about a quarter longer; [the
+  design](../work-bounded-by-bytes.md#bulk-loads) has the times.
 - **Tests:** `BulkShapesTest` and `PrefixLoaderTest`.

@@ -6,4 +6,5 @@
 - **Fix:** Both return without a write if their work is complete, and are otherwise refused. Only `rebuildIndexes` replaces an index that another process can use.
 - **Failed first:** Removing the rebuild from both broke two tests: for a collection of 0.2 or 0.3, `buildIndex` is a documented way to upgrade. No process can use its indexes, so that stays.
 - **Remains:** Processes of 0.4 still do this, also to a word index that 0.5 created.
+- **Cost:** After a change of ICU4J, the application must call `rebuildIndexes` itself; it is an upgrade step.
 - **Test:** `IndexRebuildTest.onlyARebuildReplacesTheIndexOfAnotherTokenizer`.

@@ -11,4 +11,5 @@
 - **Same mistake:** `copyTransactionsFrom` ignored every file that its source lacked. It now raises at its end if the last copied revision
   of a blob had none.
 - **Remains:** A blob that a running sweep has partly deleted raises `AgentError`.
+- **Cost:** `loadBlob` of a collected blob reads at an earlier snapshot. A copy that lacks a blob's file now raises. Not timed.
 - **Test:** `test_iterated_blob_is_loadable_after_a_pack`, and `test_copy_keeps_unused_oids_and_reports_missing_blob_files`.

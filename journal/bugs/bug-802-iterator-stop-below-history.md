@@ -6,4 +6,5 @@
 - **Fix:** Without a `start`, that state is yielded whole. With one it is cut as before, since the next range has the rest.
 - **Rejected:** A refusal would end every default run of zc.zodbdgc, whose `stop` is a day or more ago.
 - **Replaced:** The caller then got serials above `stop`. See [bug 1151](bug-1151-iterator-passes-its-stop.md) for the present rule.
+- **Cost:** A caller got revisions after its `stop`, which became bug 1151.
 - **Test:** `check_iterator_with_stop` of the [generic test](../zodb-history-reads.md).

@@ -8,4 +8,5 @@
   iterator first uses its issued token, after which the agent accepts lower TIDs of that history.
 - **Rejected without a try:** Rounding up to an issued TID merges one more commit into the oldest state, and rounding down may pass the
   horizon.
+- **Cost:** One more request for each new connection of an iterator. Not timed.
 - **Test:** The restart and the restore of the [generic test](../zodb-history-reads.md).

@@ -8,4 +8,5 @@
   Two increments then took 4.1 s and 0.3 s.
 - **Remains:** `PooledOids` is unchanged. If both the primary and the agent restart during a full copy without blobs, it is slow until it is
   started again.
+- **Cost:** A resumed copy still waits for one claim.
 - **Test:** `test_copy_claims_all_reserved_oids_at_once`.

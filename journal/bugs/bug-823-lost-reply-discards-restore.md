@@ -4,4 +4,5 @@
 - **Symptom:** Exit code 6, "A concurrent restore has created restore-0".
 - **Cause:** The repeated request failed its own `If-None-Match`, and an empty marker does not say who wrote it.
 - **Fix:** The marker holds a random ID, and is read after a refusal.
+- **Cost:** One more read of the marker after a refusal.
 - **Test:** `S3FaultTest.firstRequestOfEachKindMayFail`.

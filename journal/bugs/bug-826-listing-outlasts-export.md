@@ -5,5 +5,6 @@
 - **Cause:** The copy listed the whole backup, and read an interrupted copy's files on one thread, while the server's export was idle.
 - **Fix:** The copy lists nothing, reads the kept files in parallel, and renews the export every 30 s. The renewal is a poll of the index's
   inspection, which servers of 0.4 answer too.
+- **Cost:** One request every 30 s during a copy.
 - **Test:** `BackupStepOrderTest.incrementsContinueWhileTheStorageIsSlow` requires that no listing meets an export. The timer has no test in
   the build, because the server's timeout is a constant of five minutes.

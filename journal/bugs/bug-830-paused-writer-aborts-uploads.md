@@ -4,4 +4,5 @@
 - **Symptom:** The second run exited with 3, `NoSuchUpload`.
 - **Cause:** The cleanup listed files before its conditional write of the manifest, but uploads after it.
 - **Fix:** It lists both before.
+- **Cost:** None; the two listings only changed their order.
 - **Test:** `BackupStepOrderTest.cleanupListsUploadsBeforeItProvesThatItIsTheWriter`.

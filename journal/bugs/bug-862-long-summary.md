@@ -6,4 +6,5 @@
 - **Fix:** Until the first verification, each summary part, chunk or batch of invalidations starts `unavailableTimeout` again (`FirstCatchUp`). Empty parts, with which a server says that it waits for its disk, do not count.
   Like a long read, the transfer may be interrupted once. Calls of a connected client keep their timeout, because its catch-up outlasts them.
 - **Not chosen:** A position within the summary, saved with the cache. It needs a change of the protocol and of the cache's format, and `connect()` would still throw several times.
+- **Cost:** `connect()` can block for longer than `unavailableTimeout` while changes arrive.
 - **Tests:** `FirstCatchUpTest`. The original case connects in its first call.

@@ -8,5 +8,6 @@
   message arrives do not count, because on a slow link the answer waits for the frames in flight.
 - **Not chosen:** A timeout on pongs alone, which ends every long catch-up; and telling a backlog from live batches by their size, which
   fails at a high commit rate.
+- **Cost:** A request for credit after 1 s without a pong. A healthy client sends nothing more.
 - **Tests:** `LeaseTest.invalidationsDoNotHoldAConnectionOnWhichNothingReachesTheServer`, and the stalls of `SlowTransfersTest`. The original
   case reads again after 10.1 s.

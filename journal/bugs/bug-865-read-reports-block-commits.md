@@ -7,4 +7,5 @@
 - **Failed first:** Requiring that the connection has no unsent bytes. The ping of the same tick is still unflushed, so a quiet client never
   reported. `RoundTripTest` and the simulation's coverage showed that.
 - **Remains:** Reports can still fill such a link's window, and a vote waits for that: 0.5 s in the original case.
+- **Cost:** A client without credit reports fewer reads, so its server ranks popular objects from a smaller sample. Not timed.
 - **Test:** The client's `PopularObjectsTest.noReportIsQueuedWithoutCredit`.

@@ -9,4 +9,5 @@
 - **Rejected:** An epoch in each base. It needs a new format, and keeps the state in which the question arises.
 - **Remains:** The manifest of 0.4 has only a base's checkpoint TID. A base of 0.4 whose store is ahead of the increments, but whose
   checkpoint is not, is still trusted.
+- **Cost:** A new base counts only after the next increment, and the run asks the cluster about one more position. Not timed.
 - **Test:** `BackupStepOrderTest.noManifestListsABaseThatIsAheadOfTheIncrements`, `baseThatIsAheadOfTheIncrementsIsNotKept`.

@@ -6,4 +6,5 @@
 - **Fix:** So does a version that no server can read. The warning names the damage.
 - **Remains:** The gap reaches from at most 32 MiB of commits before the damage to the run's target. A narrower one needs the TID that
   superseded the version, which the refusal does not name.
+- **Cost:** The commits inside the gap cannot be restored singly.
 - **Test:** `BackupDamageTest.damagedOldVersionOnTheOnlyServerLeavesAGap`.

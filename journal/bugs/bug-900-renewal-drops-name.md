@@ -7,4 +7,5 @@
 - **Decision:** The inherited validity is rounded to whole days, at least one. A certificate does not record when it was issued, only a start that authorities
   backdate by different amounts.
 - **Remains:** New directories without `--name` still share the name `tidemark`. Requiring the option would break the commands of the 0.4 manual.
+- **Cost:** The renewal of an unreadable certificate needs `--name` and `--role`.
 - **Test:** `CertificateCommandTest`.

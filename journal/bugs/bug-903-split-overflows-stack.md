@@ -8,4 +8,6 @@
 - **Rejected:** Refusing every repeated group breaks the common patterns. RE2J has another syntax and another `\s`, so it could not share an index with writers of 0.4.
   Treating an overflow as "no entries" would leave those that a process with a larger stack had stored.
 - **Remains:** Backtracking without recursion: `\s*,` is quadratic in a run of spaces.
+- **Cost:** Some patterns that 0.4 accepted are refused; it is an upgrade step. The first rule refused too many ([bug
+  1090](bug-1090-split-refuses-counted-group.md)).
 - **Tests:** `KeyTranslatorTest.splitNeedsNoStackThatGrowsWithTheText`; `SplitPatternsTest` compares 3,000 generated patterns with `String.split`.

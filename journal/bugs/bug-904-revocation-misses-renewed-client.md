@@ -7,4 +7,5 @@
   again, because a leak may have been the reason for the renewal.
 - **Rejected:** Keeping the key at a renewal, which leaves no way to replace a leaked one. Reconnecting after a reload, which does not stop a copy of the old key.
 - **Remains:** Keys that release 0.4 or another tool replaced are not recorded; `--name` covers them.
+- **Cost:** A certificate's directory has one more file, and a revocation one entry in the policy for each unexpired key.
 - **Test:** The guard `REVOKED_BEFORE_RENEWAL` of `AccessGuardsTest`.

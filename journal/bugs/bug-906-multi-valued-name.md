@@ -6,4 +6,5 @@
 - **Fix:** The name and the role are read from every attribute. Two common names in one RDN, or one that is no text, refuse the certificate.
 - **Rejected:** Refusing every subject without exactly one `CN`. `CN=jane,CN=Users` is usual, and had the unambiguous name `jane` in 0.4.
 - **Same mistake:** `--name '\back'` issued `back`, and `--name '#1 desk'` crashed, because the builder parsed the string. It now gets an encoded value.
+- **Cost:** Such a certificate has another name than in 0.4, so its grants must be entered again; it is an upgrade step.
 - **Tests:** `ClientCertificateTest`, `CertificateCommandTest`.

@@ -7,4 +7,5 @@
   limited writer that only reads another imported map may start it too, if the export states the map's kind, so that its handle decides nothing.
 - **Rejected:** The client's name as the handover's writer. `undo --writer` would select that commit. The name is recorded as its client name.
 - **Same mistake:** `gc`, claims of OIDs and changes of the policy were authorized from a policy that could be old. They now wait for a barrier.
+- **Cost:** With a certificate, each request of `gc` and each claim of OIDs takes one more barrier. Not timed.
 - **Tests:** `AccessCheckTest.deniedVoteStartsNoHandoverAndDelaysNoOther` and `claimOfOidsSeesAWithdrawalThatIsNotAppliedYet`.

@@ -5,4 +5,6 @@
 - **Cause:** `Stream.iterator()` buffers all that `flatMap`, `mapMulti` or a gatherer makes of one element.
 - **Fix:** `BulkLoad` consumes the stream with `forEachOrdered`, and waits in `BatchPipeline` while all workers are busy. `buildFromSorted`, the only other call that takes a stream,
   uses `forEachOrdered` too.
+- **Cost:** The load's code runs inside the stream's frames, which caused [bug 1300](bug-1300-stream-suppresses-failed-batch.md). [The
+  design](../work-bounded-by-bytes.md#bulk-loads) has the times.
 - **Tests:** `BulkShapesTest`, whose `insertAbsent` of a `flatMap` read the whole stream ahead on 0a9530cc. `BulkLoadTest` ends an endless stream by a failed batch and by an interrupt.

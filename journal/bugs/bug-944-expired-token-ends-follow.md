@@ -5,4 +5,5 @@
 - **Cause:** Every status below 500 except 429 was permanent.
 - **Fix:** The error code decides. A refused signature is repeated too once a request has succeeded, since a partly written file can be
   valid.
+- **Cost:** Credentials that stay expired are reported after `--s3-timeout` instead of at once, and `--follow` waits.
 - **Test:** `S3FaultTest.firstRequestOfEachKindMayFail`.

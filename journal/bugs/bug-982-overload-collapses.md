@@ -1,4 +1,4 @@
-# Overload collapsed, and moved clients to the most loaded server
+# Bug 982: overload collapsed, and moved clients to the most loaded server
 
 - **Found by:** `bench overload`, and the [time table](../time-table.md) on separate machines, both run by a model.
 - **Symptom:** After 60 s at 12x, goodput was 57% of the peak, and the backlog took 8.6 s to drain. On separate machines commits fell from 3,550 to 328 a second, one server got all

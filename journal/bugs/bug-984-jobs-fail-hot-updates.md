@@ -1,6 +1,6 @@
 # Bug 984: jobs make other clients' transactions fail (open)
 
-- **Found by:** `bench batch --concurrent`, with 256 MiB of heap for each server.
+- **Found by:** a model's run of `bench batch --concurrent`, with 256 MiB of heap for each server.
 - **Symptom:** Updates of the hot node fail with `QUEUE_TIMEOUT`, "a backlog for contended objects".
 - **Cause, as far as measured:** Those updates are serial, so 50 a second need less than 20 ms each. Beside the jobs, the p99 of edits is 0.5 to 3 s. The reservations then queue, and the primary sheds them as it would in any overload.
 - **Failed attempt** (`experiments/job-pause/changes.patch`, on af511e31): while two or more clients' reservations are delayed, the primary holds each commit of a job for up to 2 s.

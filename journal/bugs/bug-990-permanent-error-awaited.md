@@ -4,4 +4,5 @@
 - **Symptom:** `--follow` waited without end.
 - **Cause:** Every status from 500 on was transient.
 - **Fix:** 501 and 505 end the command with 1.
+- **Cost:** None.
 - **Test:** `S3FaultTest.unimplementedRequestIsNotRepeated`.

@@ -12,4 +12,4 @@
 - **Cost:** On those file systems and processors every load is a request. The JVM may deliver the error later than the store, so the exit is
   only a second defence, for example under an overlay on btrfs.
 - **Test:** `test_fault_in_the_table_loses_no_invalidation`, and `test_processor_that_reorders_loads_uses_the_socket`. The list of file
-  systems was checked by hand, on btrfs only: the worker saw all 3,000 changes.
+  systems has no test, and was tried on btrfs only: the worker saw all 3,000 changes.

@@ -8,4 +8,5 @@
 - **Encrypting wrappers:** The suspicion that the user and the extension bypass one is false for `IStorageWrapper`, which transforms only
   records, over a FileStorage too. But `ZODB.DB` accepted a wrapper that encrypts them in `tpc_begin`, which connections never call unless
   it defines `new_instance`. The probe now shows that, and `ZODB.DB` refuses it. A wrapper that does it only in `tpc_vote` is not detected.
+- **Cost:** The package refuses ZODB 7, and `ZODB.DB` refuses such a wrapper; it is an upgrade step.
 - **Test:** `test_callers.py`, and `test_wrapper_that_encrypts_metadata_is_not_bypassed`.

@@ -6,4 +6,5 @@
   hellos of the connections that its vote requests open. A read replica sends no vote requests, and so never connected to anyone.
 - **Fix:** A server that is no voter and knows no primary connects to its members once per election timeout. The existing check of their hellos stops and retires it.
 - **Failed first:** A check of each committed membership. Only a member that is removed and added again under one ID could reach it, and would stop wrongly.
+- **Cost:** A read replica without a primary opens one connection to each member for each election timeout.
 - **Test:** `MembershipRulesTest.runningServerStopsAfterItsRemoval`.
