@@ -6,7 +6,10 @@ import dev.tidemark.base.RepeatFilter;
 import dev.tidemark.client.NodeCache;
 import dev.tidemark.protocol.AddedReferences;
 import dev.tidemark.tree.TreeNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,16 @@ public final class DecodedCache implements NodeCache {
 
   /** Beside the decoding of a larger version, its insertion costs nothing. */
   public static final int MAX_FILTERED_BYTES = 32 << 10;
+
+  /**
+   * An entry expires after this many ticks without a read. Nothing else removes a version that is
+   * deleted, superseded or no longer read until the cache is full, so the heap would grow to the
+   * capacity with any working set.
+   */
+  private static final int IDLE_TICK_COUNT = 60;
+
+  /** The least time between ticks. Only an insertion ticks, so that a hit reads no clock. */
+  private static final long TICK_NANOS = 10_000_000_000L;
 
   public record Entry(
       long generation,
@@ -50,14 +63,25 @@ public final class DecodedCache implements NodeCache {
 
   private final Cache<Long, Entry> entries;
   private final RepeatFilter repeats;
+  private final LongSupplier nanoClock;
+  private final AtomicLong lastTickNanos;
+  private final AtomicLong tickCount = new AtomicLong();
   private volatile long latestGeneration = Long.MIN_VALUE;
 
   public DecodedCache(long capacityBytes) {
+    this(capacityBytes, System::nanoTime);
+  }
+
+  public DecodedCache(long capacityBytes, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    lastTickNanos = new AtomicLong(nanoClock.getAsLong());
     repeats = new RepeatFilter(capacityBytes / ENTRY_OVERHEAD_BYTES);
     entries =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)
             .<Long, Entry>weigher((_, entry) -> entry.weightBytes())
+            .expireAfterAccess(Duration.ofNanos(IDLE_TICK_COUNT * TICK_NANOS))
+            .ticker(() -> tickCount.get() * TICK_NANOS)
             .executor(Runnable::run)
             .build();
   }
@@ -77,6 +101,7 @@ public final class DecodedCache implements NodeCache {
   }
 
   private void putEntry(Entry entry) {
+    countTickIfDue();
     if (entry.generation() != latestGeneration) {
       // Only frees memory. The generation in each entry keeps a racing put harmless.
       latestGeneration = entry.generation();
@@ -91,6 +116,14 @@ public final class DecodedCache implements NodeCache {
                 present.generation() == added.generation() && present.startTid() > added.startTid()
                     ? present
                     : added);
+  }
+
+  private void countTickIfDue() {
+    long lastNanos = lastTickNanos.get();
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - lastNanos >= TICK_NANOS && lastTickNanos.compareAndSet(lastNanos, nowNanos)) {
+      tickCount.incrementAndGet();
+    }
   }
 
   @Override
@@ -127,6 +160,11 @@ public final class DecodedCache implements NodeCache {
   public boolean isKnownMap(long generation, long oid, long tid) {
     Entry entry = entries.getIfPresent(~oid);
     return entry != null && entry.generation() == generation && entry.startTid() <= tid;
+  }
+
+  /** Returns the number of entries on the heap, with expired ones that are not yet removed. */
+  public long getEntryCount() {
+    return entries.estimatedSize();
   }
 
   private @Nullable Entry findEntry(long generation, long oid, long startTid) {
