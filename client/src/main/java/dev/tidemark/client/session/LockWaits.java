@@ -87,7 +87,8 @@ public final class LockWaits {
         wait -> wait.operation.result.isDone() || !link.isRequestInFlight(wait.requestId));
     long nowNanos = session.getNanos();
     for (Wait wait : waits) {
-      // The primary does not know an unsent request. On a slow link, its refusals would delay pongs.
+      // The primary does not know an unsent request. On a slow link, its refusals would delay
+      // pongs.
       if (wait.unsentBytes == 0 && nowNanos - wait.sendNanos >= RENEWAL_INTERVAL_NANOS) {
         link.sendAndForget(wait.renewal.get());
       }
