@@ -56,6 +56,6 @@ The model does not need the verified witness beside the other replies, because i
 
 ## Tests
 
-`MarkerExpiryTest.voterThatRanThroughoutARecoveryVerifiesNoExpiredMarker` and `replyOfAnUnverifiedVoterDoesNotOutlastAnotherPause` fail with a single witness. The tester's script passes.
+`MarkerExpiryTest.voterThatRanThroughoutARecoveryVerifiesNoExpiredMarker` and `replyOfAnUnverifiedVoterDoesNotOutlastAnotherPause` fail with a single witness. The original script passes.
 Two tests of that class are expected to fail, for bugs 716 and 1280. `HealthyMajorityTest` demanded the run of bug 716; beside a silent voter its crashes and pauses now last 55 to 58 s.
 Three tests of `MarkerExpiryTest` have a stalled third voter instead of a dead one, without which they could not reach the witness.
