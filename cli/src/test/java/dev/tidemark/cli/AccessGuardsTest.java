@@ -88,6 +88,10 @@ class AccessGuardsTest {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** With 32 queued TLS handshakes, a slow server closes connections whatever their guard. */
+  private static final int MAX_CONCURRENT_PROBES = 8;
+
   private static final Map<Guard, Path> CERTIFICATES = new EnumMap<>(Guard.class);
 
   @TempDir static Path root;
@@ -188,7 +192,7 @@ class AccessGuardsTest {
         "--directory",
         clusterDirectory,
         "--servers",
-        FreePorts.findAddress(),
+        FreePorts.findServerAddresses(1),
         "--authority",
         authority,
         "--set",
@@ -219,7 +223,7 @@ class AccessGuardsTest {
       throws Exception {
     Map<String, Boolean> expected = new TreeMap<>();
     Map<String, Future<Boolean>> probes = new TreeMap<>();
-    try (ExecutorService executor = Executors.newCachedThreadPool();
+    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_PROBES);
         ExecutorService collections = Executors.newSingleThreadExecutor()) {
       for (Guard guard : guards) {
         for (EntryPoint entry : EntryPoint.values()) {
@@ -335,9 +339,7 @@ class AccessGuardsTest {
                 "--set",
                 "storage.min_free_space=0",
                 "--servers",
-                Stream.generate(FreePorts::findAddress)
-                    .limit(serverCount)
-                    .collect(Collectors.joining(","))));
+                FreePorts.findServerAddresses(serverCount)));
     arguments.addAll(List.of(options));
     runLocalCommand(arguments.toArray());
   }

@@ -51,7 +51,7 @@ class DataCommandsTest {
   private record Outcome(int exitCode, String output) {}
 
   @TempDir Path directory;
-  private final int firstPort = findThreeFreePorts();
+  private final int firstPort = FreePorts.findRange(3);
 
   /** The value that each commit gave to an object; null for a delete. */
   private record Written(long oid, String value) {}
@@ -378,15 +378,6 @@ class DataCommandsTest {
               version ->
                   version.exists() ? new String(version.data(), StandardCharsets.UTF_8) : null)
           .containsExactly(expected);
-    }
-  }
-
-  private static int findThreeFreePorts() {
-    while (true) {
-      int port = FreePorts.findPort();
-      if (FreePorts.findPort() == port + 1 && FreePorts.findPort() == port + 2) {
-        return port;
-      }
     }
   }
 

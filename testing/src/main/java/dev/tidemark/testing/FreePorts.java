@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Finds loopback ports for servers that must get the same port again after a restart. Thread-safe.
@@ -25,6 +27,10 @@ public final class FreePorts {
   private static final int MAX_END_PORT = 32_000;
   private static final int END_PORT = findEndPort();
   private static final int MAX_RESERVATIONS = 128;
+
+  /** Commands that create a server give it a peer port this far above its client port. */
+  private static final int PEER_PORT_OFFSET = 100;
+
   private static final Queue<DatagramSocket> reservations = new ArrayDeque<>();
 
   private static int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
@@ -37,37 +43,52 @@ public final class FreePorts {
   }
 
   /** Returns the first of {@code count} consecutive free ports. */
-  public static synchronized int findRange(int count) {
-    // An incomplete range must not evict the reservations of servers that are down.
-    List<DatagramSocket> range = new ArrayList<>();
-    for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
-      nextPort = nextPort + 1 == END_PORT ? FIRST_PORT : nextPort + 1;
-      if (nextPort == FIRST_PORT) {
-        releasePorts(range);
-      }
-      try {
-        // UDP first: a TCP probe of another JVM's port could fail the start of its server.
-        range.add(new DatagramSocket(nextPort, InetAddress.getLoopbackAddress()));
-        new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (IOException _) {
-        releasePorts(range);
-      }
-      if (range.size() == count) {
-        reservations.addAll(range);
-        while (reservations.size() > MAX_RESERVATIONS) {
-          reservations.remove().close();
-        }
-        return nextPort - count + 1;
-      }
-    }
-    releasePorts(range);
-    throw new IllegalStateException(
-        "No " + count + " consecutive free ports from " + FIRST_PORT + " to " + END_PORT);
+  public static int findRange(int count) {
+    return reserveRanges(count, 0);
   }
 
-  private static void releasePorts(List<DatagramSocket> range) {
-    range.forEach(DatagramSocket::close);
-    range.clear();
+  /** Like {@link #findRange}, and also reserves the default peer port of each. */
+  public static int findRangeWithPeerPorts(int count) {
+    return reserveRanges(count, 0, PEER_PORT_OFFSET);
+  }
+
+  /** Returns {@code count} comma-separated addresses for {@code --servers} of a new cluster. */
+  public static String findServerAddresses(int count) {
+    int firstPort = findRangeWithPeerPorts(count);
+    return IntStream.range(firstPort, firstPort + count)
+        .mapToObj(FreePorts::formatAddress)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Reserves {@code count} ports at each of the ascending {@code offsets} from the result. */
+  private static synchronized int reserveRanges(int count, int... offsets) {
+    int endPort = END_PORT - offsets[offsets.length - 1] - count;
+    for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
+      int firstPort = nextPort > endPort ? FIRST_PORT : nextPort;
+      nextPort = firstPort + 1;
+      // An incomplete range must not evict the reservations of servers that are down.
+      List<DatagramSocket> range = new ArrayList<>();
+      try {
+        for (int offset : offsets) {
+          for (int port = firstPort + offset; port < firstPort + offset + count; port++) {
+            // UDP first: a TCP probe of another JVM's port could fail the start of its server.
+            range.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+          }
+        }
+      } catch (IOException _) {
+        range.forEach(DatagramSocket::close);
+        continue;
+      }
+      reservations.addAll(range);
+      while (reservations.size() > MAX_RESERVATIONS) {
+        reservations.remove().close();
+      }
+      nextPort = firstPort + count;
+      return firstPort;
+    }
+    throw new IllegalStateException(
+        "No " + count + " consecutive free ports from " + FIRST_PORT + " to " + END_PORT);
   }
 
   public static String findAddress() {

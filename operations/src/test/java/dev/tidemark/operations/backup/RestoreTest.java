@@ -218,9 +218,7 @@ class RestoreTest {
 
   private static String[] createSiblingDataDirectoryOptions() {
     return new String[] {
-      "--force",
-      "--servers=" + FreePorts.formatAddress(FreePorts.findRange(101)),
-      "--set=data_directory=../data"
+      "--force", "--servers=" + FreePorts.findServerAddresses(1), "--set=data_directory=../data"
     };
   }
 

@@ -137,9 +137,7 @@ class SiteLossTest {
     long oid = createObject(client, "saved");
     waitForReplicas(client, 3, 4);
     cluster.stop();
-    // The new server also binds its client port + 100.
-    String servers =
-        formatAddresses(3, 4) + "," + FreePorts.formatAddress(FreePorts.findRange(101));
+    String servers = formatAddresses(3, 4) + "," + FreePorts.findServerAddresses(1);
     Path data = cluster.getDataDirectory(3);
     Path configFile = cluster.getDirectory().getConfigFile(3);
     // This fails the run after it has replaced the log, and before it writes the configuration.

@@ -28,8 +28,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -243,11 +241,7 @@ class SuccessorClusterTest {
   }
 
   static String findAddresses(int count) {
-    // Each server's replication port is 100 above its client port.
-    int firstPort = FreePorts.findRange(100 + count);
-    return IntStream.range(firstPort, firstPort + count)
-        .mapToObj(FreePorts::formatAddress)
-        .collect(Collectors.joining(","));
+    return FreePorts.findServerAddresses(count);
   }
 
   private static Map<Path, ByteBuffer> readFiles(Path root) throws IOException {

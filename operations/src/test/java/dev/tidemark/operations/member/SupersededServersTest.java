@@ -50,7 +50,7 @@ class SupersededServersTest {
   @BeforeEach
   void startAndKillCluster() throws IOException {
     // A successor also binds each client port + 100, so those ports must be reserved too.
-    int firstPort = FreePorts.findRange(100 + 4);
+    int firstPort = FreePorts.findRangeWithPeerPorts(4);
     unusedAddress = FreePorts.formatAddress(firstPort + 3);
     cluster = TestCluster.configure(directory).firstPort(firstPort).create().start();
     cluster.getServerIndexes().forEach(cluster::killServer);
