@@ -61,12 +61,23 @@ def pack_database(
     a collection it deletes only the blobs that no record refers to.
     """
     with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
-        state = snapshot.revisions.load_state()
-        pack_tid = snapshot.tid
-        if pack_seconds is not None:
-            pack_tid = min(int(pack_seconds * 1_000_000), pack_tid)
-        if pack_tid <= 0 or next(snapshot.scan_oids(), None) is None:
-            return
+        _pack_history(snapshot, pack_seconds, find_references, gc)
+
+
+def _pack_history(
+    snapshot: PinnedSnapshot,
+    pack_seconds: float | None,
+    find_references: ReferenceFinder,
+    gc: bool | None,
+) -> None:
+    """Each step first moves ``snapshot``, since the checks do not hold for a restored cluster."""
+    endpoint = snapshot.pool.endpoint
+    state = snapshot.revisions.load_state()
+    pack_tid = snapshot.tid
+    if pack_seconds is not None:
+        pack_tid = min(int(pack_seconds * 1_000_000), pack_tid)
+    if pack_tid <= 0 or next(snapshot.scan_oids(), None) is None:
+        return
     if gc is None and (state.is_mounted or endpoint.is_mounted):
         _logger.warning(
             "The pack collects no garbage: the database was opened beside others, or comes from a"
@@ -80,23 +91,29 @@ def pack_database(
             " source may link it again. Pack after the first commit, or set pack-gc to true"
         )
         gc = False
+
+    def record_pack_time(state: DatabaseState) -> DatabaseState:
+        snapshot.move_to_latest()
+        return state._replace(pack_serial=max(state.pack_serial, to_serial(pack_tid)))
+
     with contextlib.closing(ConnectionPool(endpoint)) as pool:
         if pack_seconds is not None:
             pack_tid = min(pack_tid, find_pack_tid(pool, pack_seconds))
             if pack_tid <= 0:
                 return
         if gc is not False and not state.has_verified_references:
-            _verify_references(pool, find_references, state.copied_serial)
+            _verify_references(pool, snapshot, find_references, state.copied_serial)
         # From here on, no undo or iterator begins below the pack's time.
-        serial = to_serial(pack_tid)
-        state = commit_state(
-            pool, lambda state: state._replace(pack_serial=max(state.pack_serial, serial))
-        )
+        state = commit_state(pool, record_pack_time)
         if gc is None and (state.is_mounted or state.is_copying):
             raise StorageError("A mount or a restore has changed the database's state; pack again")
         try:
-            while not pool.call(methodcaller("collect_garbage", pack_tid, gc is False)):
-                pass  # The agent has waited, and is still packing.
+            has_ended = False
+            while not has_ended:
+                snapshot.move_to_latest()
+                has_ended = snapshot.pool.call(
+                    methodcaller("collect_garbage", pack_tid, gc is False)
+                )
         except AgentError:
             # The refusal may be for a record without a list, which the next pack then corrects.
             commit_state(pool, lambda state: state._replace(has_verified_references=False))
@@ -104,19 +121,23 @@ def pack_database(
 
 
 def _verify_references(
-    pool: ConnectionPool, find_references: ReferenceFinder, copied_serial: bytes
+    pool: ConnectionPool,
+    snapshot: PinnedSnapshot,
+    find_references: ReferenceFinder,
+    copied_serial: bytes,
 ) -> None:
     """Correct the reference lists, which an import or an older release may have got wrong."""
     for remaining_count in reversed(range(_MAX_VERIFICATIONS)):
         try:
-            with contextlib.closing(PinnedSnapshot(pool.endpoint)) as snapshot:
-                _commit_corrections(pool, _iterate_corrections(snapshot, find_references))
+            snapshot.move_to_latest()
+            _commit_corrections(pool, _iterate_corrections(snapshot, find_references))
             break
         except ConflictError:
             if remaining_count == 0:
                 raise
 
     def record_verification(state: DatabaseState) -> DatabaseState:
+        snapshot.move_to_latest()
         if state.copied_serial != copied_serial:
             raise StorageError("Transactions were copied during the pack; pack after the copy")
         return state._replace(has_verified_references=True)

@@ -59,6 +59,17 @@ class PinnedSnapshot:
         self.pool.issued_token = self.pool.issued_token or self.token
         self.token = move_snapshot(self.token, tid)
 
+    def move_to_latest(self) -> None:
+        """Pin the latest snapshot instead, or raise if a restore has ended this one's history."""
+
+        def begin_in_history(connection: AgentConnection) -> bytes:
+            token, _ = connection.begin(latest=True)
+            connection.load(MARKER_OID, self.token)
+            connection.pin(token)
+            return token
+
+        self.token = self.pool.issued_token = self.pool.call(begin_in_history)
+
     def scan_oids(self, first_oid: int = 0) -> Iterator[bytes]:
         """Yield the OID of every object, deleted ones included, and maybe later ones, in order."""
         while oids := self.pool.call(methodcaller("list_oids", first_oid, self.token)):
