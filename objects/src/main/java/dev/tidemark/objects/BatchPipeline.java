@@ -4,6 +4,7 @@ import dev.tidemark.client.TidemarkException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,9 @@ final class BatchPipeline implements AutoCloseable {
   private final Semaphore idleThreads;
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
-  BatchPipeline(BatchWorkers workers) {
-    threadCount = workers.threadCount();
-    executor = Executors.newFixedThreadPool(threadCount, BatchWorkers.createThreadFactory());
+  BatchPipeline(int threadCount, ThreadFactory threadFactory) {
+    this.threadCount = threadCount;
+    executor = Executors.newFixedThreadPool(threadCount, threadFactory);
     idleThreads = new Semaphore(threadCount);
   }
 
@@ -35,7 +36,12 @@ final class BatchPipeline implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new TidemarkException("Interrupted while waiting for a batch; nothing was saved", e);
     }
-    executor.execute(() -> runBatch(batch));
+    try {
+      executor.execute(() -> runBatch(batch));
+    } catch (OutOfMemoryError notStarted) {
+      idleThreads.release();
+      throw notStarted;
+    }
   }
 
   /** Throws the first failure of a batch, also an undeclared checked one. */

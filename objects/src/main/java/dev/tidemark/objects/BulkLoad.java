@@ -73,7 +73,8 @@ final class BulkLoad<T> {
     // This refuses a call inside a transaction, and keeps an enclosing read from repeating it. The
     // batches cannot do that, since they may start inside a transaction of the stream's source.
     database.execute(_ -> {});
-    BatchPipeline pipeline = new BatchPipeline(workers);
+    BatchPipeline pipeline =
+        new BatchPipeline(workers.threadCount(), BatchWorkers.createThreadFactory());
     try (pipeline) {
       StreamReader.<T>readElements(values, value -> addValue(value, pipeline));
       pipeline.checkFailure();

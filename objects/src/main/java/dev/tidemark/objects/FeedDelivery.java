@@ -5,8 +5,6 @@ import dev.tidemark.objects.StoredSubscription.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,7 @@ final class FeedDelivery<T> {
   private final ObjectDatabase database;
   private final Class<T> type;
   private final Subscription.Handler<T> handler;
-  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final StopSignal stopSignal = new StopSignal();
   private volatile FeedPosition position;
   private volatile boolean hasProgressed;
   private volatile @Nullable Throwable failure;
@@ -58,7 +56,7 @@ final class FeedDelivery<T> {
 
   /** Ends the thread once a running call of the handler has returned. */
   void requestStop() {
-    stopSignal.countDown();
+    stopSignal.requestStop();
   }
 
   private void deliverChanges() {
@@ -78,7 +76,7 @@ final class FeedDelivery<T> {
   }
 
   private boolean awaitStop() throws InterruptedException {
-    return stopSignal.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+    return stopSignal.awaitStop(POLL_INTERVAL);
   }
 
   private void deliverFeed() throws Exception {
@@ -93,7 +91,7 @@ final class FeedDelivery<T> {
           // The next renewal makes room.
         }
         items = feed.readBatch();
-        if (stopSignal.getCount() == 0) {
+        if (stopSignal.isRequested()) {
           return;
         }
         if (!items.isEmpty()) {

@@ -13,8 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +68,7 @@ public final class Subscription implements AutoCloseable {
   private final Function<StoredSubscription, FeedDelivery<?>> deliveryFactory;
   private final Duration tickInterval;
   private final UUID id = UUID.randomUUID();
-  private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private final StopSignal closeSignal = new StopSignal();
   private final Thread thread;
 
   // Only the thread writes the fields below.
@@ -150,7 +149,7 @@ public final class Subscription implements AutoCloseable {
    */
   @Override
   public void close() {
-    closeSignal.countDown();
+    closeSignal.requestStop();
     FeedDelivery<?> current = delivery;
     if (current != null) {
       current.requestStop();
@@ -175,23 +174,20 @@ public final class Subscription implements AutoCloseable {
   }
 
   private boolean isClosed() {
-    return closeSignal.getCount() == 0;
+    return closeSignal.isRequested();
   }
 
   private void runTicks() {
+    // Resolves the class, which needs heap, before the retry needs it without any.
+    LockSupport.parkNanos(0);
+    long tickNanos = tickInterval.toNanos();
     try {
       while (!isClosed() || delivery != null) {
-        boolean hasSucceeded = runTick();
-        FeedDelivery<?> current = delivery;
-        if (!isClosed()) {
-          var _ = closeSignal.await(tickInterval.toNanos(), TimeUnit.NANOSECONDS);
-        } else if (current != null) {
-          current.requestStop();
-          if (hasSucceeded) {
-            var _ = current.thread.join(tickInterval);
-          } else {
-            Thread.sleep(tickInterval);
-          }
+        try {
+          awaitNextTick(runTick());
+        } catch (OutOfMemoryError e) {
+          failure = e;
+          LockSupport.parkNanos(tickNanos);
         }
       }
     } catch (InterruptedException | RuntimeException | Error e) {
@@ -199,11 +195,25 @@ public final class Subscription implements AutoCloseable {
       if (e instanceof CancellationException) {
         unsavedDelivery = null;
       }
-      LOG.error("The subscription {} has ended: {}", name, e.toString());
       FeedDelivery<?> current = delivery;
       if (current != null) {
         current.requestStop();
         delivery = null;
+      }
+      LOG.error("The subscription {} has ended: {}", name, e.toString());
+    }
+  }
+
+  private void awaitNextTick(boolean hasSucceeded) throws InterruptedException {
+    FeedDelivery<?> current = delivery;
+    if (!isClosed()) {
+      var _ = closeSignal.awaitStop(tickInterval);
+    } else if (current != null) {
+      current.requestStop();
+      if (hasSucceeded) {
+        var _ = current.thread.join(tickInterval);
+      } else {
+        Thread.sleep(tickInterval);
       }
     }
   }

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.HistoryDivergedException;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.protocol.GarbageOptions;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +77,39 @@ class SubscriptionTest {
       waitUntil(() -> callCount.get() > 2);
       assertThat(subscription.getFailure()).containsInstanceOf(IOException.class);
       repaired.countDown();
+      waitUntil(() -> texts.contains("first") && subscription.getFailure().isEmpty());
+    }
+  }
+
+  @Test
+  void deliversAfterEachCallOfItsClientHasRunOutOfHeap() {
+    TidemarkClient client = SERVER.connectClient();
+    AtomicInteger remainingErrorCount = new AtomicInteger();
+    InvocationHandler failingCalls =
+        (_, method, arguments) -> {
+          if (remainingErrorCount.getAndDecrement() > 0) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          try {
+            return method.invoke(client, arguments);
+          } catch (InvocationTargetException wrapper) {
+            throw wrapper.getCause();
+          }
+        };
+    TidemarkClient failingClient =
+        (TidemarkClient)
+            Proxy.newProxyInstance(
+                TidemarkClient.class.getClassLoader(),
+                new Class<?>[] {TidemarkClient.class},
+                failingCalls);
+    try (Subscription subscription =
+        subscribe(ObjectDatabase.open(failingClient, Note.class), this::recordTexts)) {
+      waitUntil(subscription::isDelivering);
+      remainingErrorCount.set(5);
+      waitUntil(() -> remainingErrorCount.get() <= 0);
+
+      createNote("first");
+
       waitUntil(() -> texts.contains("first") && subscription.getFailure().isEmpty());
     }
   }

@@ -89,8 +89,8 @@ public record ParallelLoop(Executor executor, int maxThreadCount) {
             startedCount++) {
           executor.execute(this::runIterations);
         }
-      } catch (RejectedExecutionException _) {
-        // The executor is closing. The threads that already run finish the loop.
+      } catch (RejectedExecutionException | OutOfMemoryError _) {
+        // The executor is closing, or cannot start a thread. The running threads finish the loop.
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.base.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
@@ -54,6 +55,21 @@ class ParallelLoopTest {
     List.copyOf(lateTasks).forEach(Runnable::run);
 
     assertThat(callCounts).containsOnly(2);
+  }
+
+  @Test
+  void finishesWithoutWorkersThatFailToStart() {
+    Executor exhausted =
+        _ -> {
+          throw new OutOfMemoryError("unable to create native thread");
+        };
+    int[] callCounts = new int[10];
+
+    assertThatCode(
+            () -> new ParallelLoop(exhausted, 4).forEachIndex(10, index -> callCounts[index]++))
+        .doesNotThrowAnyException();
+
+    assertThat(callCounts).containsOnly(1);
   }
 
   @Test
