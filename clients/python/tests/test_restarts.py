@@ -343,6 +343,8 @@ def test_rolled_back_server_and_new_agent_end_an_open_transaction(deployment, tm
         root["page"]._p_invalidate()
 
         deployment.kill_agent()
+        # An agent whose cache has stored the lost position would refuse the server by itself.
+        shutil.rmtree(deployment.cache_directory)
         deployment.stop_servers()
         roll_back_in_place(tmp_path / "image", deployment.cluster_directory)
         delete_disk_marker(deployment)
