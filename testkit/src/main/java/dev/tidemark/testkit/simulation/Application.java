@@ -33,7 +33,7 @@ import java.util.regex.Pattern;
 final class Application extends Workload {
   /** The largest writes of three run maps exceed the limit of the smallest heap by a few KiB. */
   private static final Pattern HEAP_REFUSAL =
-      Pattern.compile("needs 1[2-4][0-9](\\.[0-9])?KiB of memory; the limit is 128KiB");
+      Pattern.compile("needs 1(2[89]|[34][0-9])(\\.[0-9])?KiB of memory; the limit is 128KiB");
 
   private final SimulatedCluster cluster;
   private final SimulatedClient host;
