@@ -3,10 +3,12 @@ package dev.tidemark.benchmark.scenario;
 import dev.tidemark.benchmark.load.Fleet;
 import dev.tidemark.benchmark.load.Measurement;
 import dev.tidemark.benchmark.report.StepReport;
+import dev.tidemark.benchmark.setup.ClusterOptions;
 import dev.tidemark.benchmark.setup.Options;
 import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.testkit.LocalClusterBuilder;
 import dev.tidemark.transport.socket.ServerTransport;
 import java.time.Duration;
 import java.util.Arrays;
@@ -49,6 +51,13 @@ public final class HotNodeCommand extends ScenarioCommand {
     Options.require(
         maxReplyDelay.isPositive() && maxReplyDelay.toMillis() <= 1000,
         "--reply-delay must be above 0 and at most 1s");
+  }
+
+  @Override
+  void configureCluster(LocalClusterBuilder builder, ClusterOptions options) {
+    Options.require(
+        !options.usesTls(), "hot-node cannot use --tls, because its proxy decodes the replies");
+    super.configureCluster(builder, options);
   }
 
   @Override

@@ -10,9 +10,11 @@ import dev.tidemark.benchmark.workload.TransactionType;
 import dev.tidemark.benchmark.workload.VandelWorkload;
 import dev.tidemark.client.ClientStatistics;
 import dev.tidemark.testkit.checker.HistoryRecorder;
+import dev.tidemark.transport.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -47,7 +49,8 @@ final class ReturningClients implements AutoCloseable {
                 testbed.cacheDirectory().toString(),
                 testbed.recorder().getDirectory().toString(),
                 Integer.toString(clientCount),
-                Integer.toString(entryCount)));
+                Integer.toString(entryCount),
+                Objects.toString(testbed.cluster().getCertificates(Role.WRITE), "")));
     process.readResult(Ready.class);
   }
 
@@ -72,11 +75,16 @@ final class ReturningClients implements AutoCloseable {
     Path cacheDirectory = Path.of(arguments[1]);
     int clientCount = Integer.parseInt(arguments[3]);
     int entryCount = Integer.parseInt(arguments[4]);
+    Path certificates = arguments[5].isEmpty() ? null : Path.of(arguments[5]);
     Dataset dataset =
-        Population.findDataset(Drivers.createForServers(servers, cacheDirectory)).orElseThrow();
+        Population.findDataset(Drivers.createForServers(servers, certificates, cacheDirectory))
+            .orElseThrow();
     Driver driver =
         Testbed.createDriver(
-            servers, cacheDirectory, builder -> LargeCaches.configure(builder, entryCount));
+            servers,
+            certificates,
+            cacheDirectory,
+            builder -> LargeCaches.configure(builder, entryCount));
     ChildJvm.printResult(new Ready(clientCount));
     IO.readln();
     try (HistoryRecorder recorder = new HistoryRecorder(Path.of(arguments[2]), false)) {

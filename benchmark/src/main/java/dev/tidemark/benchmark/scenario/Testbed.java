@@ -33,6 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What every scenario has: a populated cluster, and clients whose answers are recorded. */
 record Testbed(
@@ -81,17 +82,9 @@ record Testbed(
       int count,
       long cacheBytes,
       Consumer<TidemarkClientBuilder> settings) {
-    Path certificates = cluster.getCertificates(Role.WRITE);
     Driver driver =
         createDriver(
-            cluster.getServers(),
-            cacheDirectory,
-            builder -> {
-              if (certificates != null) {
-                builder.certificates(certificates);
-              }
-              settings.accept(builder);
-            });
+            cluster.getServers(), cluster.getCertificates(Role.WRITE), cacheDirectory, settings);
     return new Fleet(driver, recorder, dataset, name, firstIndex, count, cacheBytes);
   }
 
@@ -116,7 +109,7 @@ record Testbed(
 
   /** Connects a client with an empty cache, whose transactions are not recorded. */
   TidemarkClient connectUnrecorded() {
-    return createBuilder(cluster.getServers())
+    return createBuilder(cluster.getServers(), cluster.getCertificates(Role.WRITE))
         .inMemoryCache()
         .cacheSizeBytes(Fleet.MIN_CACHE_BYTES)
         .connect();
@@ -181,10 +174,13 @@ record Testbed(
   }
 
   static Driver createDriver(
-      String servers, Path cacheDirectory, Consumer<TidemarkClientBuilder> settings) {
+      String servers,
+      @Nullable Path certificates,
+      Path cacheDirectory,
+      Consumer<TidemarkClientBuilder> settings) {
     return new TidemarkDriver(
         _ -> {
-          TidemarkClientBuilder builder = createBuilder(servers);
+          TidemarkClientBuilder builder = createBuilder(servers, certificates);
           settings.accept(builder);
           return builder;
         },
@@ -196,8 +192,8 @@ record Testbed(
     return new VandelWorkload(dataset, SEED, VandelWorkload.READ_SKEW, VandelWorkload.WRITE_SKEW);
   }
 
-  private static TidemarkClientBuilder createBuilder(String servers) {
-    return TidemarkClient.builder().servers(servers).unavailableTimeout(WAIT_TIMEOUT);
+  private static TidemarkClientBuilder createBuilder(String servers, @Nullable Path certificates) {
+    return Drivers.createBuilder(servers, certificates).unavailableTimeout(WAIT_TIMEOUT);
   }
 
   static List<TidemarkClient> getClients(Fleet fleet) {

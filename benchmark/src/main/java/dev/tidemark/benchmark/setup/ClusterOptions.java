@@ -48,6 +48,10 @@ public final class ClusterOptions {
       description = "Add this round trip, such as 250us, to every link of a temporary cluster.")
   private Duration roundTrip = Duration.ZERO;
 
+  public boolean usesTls() {
+    return tls;
+  }
+
   public boolean hasDelay() {
     return roundTrip.isPositive();
   }

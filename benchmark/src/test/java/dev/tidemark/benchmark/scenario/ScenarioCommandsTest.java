@@ -40,9 +40,21 @@ class ScenarioCommandsTest {
   }
 
   @Test
+  void hotNodeRefusesTls() {
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Commands.createCommandLine(new HotNodeCommand())
+            .setErr(new PrintWriter(errors))
+            .execute("--tls");
+
+    assertThat(exitCode).isEqualTo(2);
+    assertThat(errors.toString()).contains("hot-node cannot use --tls");
+  }
+
+  @Test
   void cachesSurviveAKilledServer() {
     ScenarioReport report =
-        runScenario(new RestartStormCommand(), "--cache-entries=10000 --restarts=1");
+        runScenario(new RestartStormCommand(), "--cache-entries=10000 --restarts=1 --tls");
 
     assertThat(getFigure(report, "caches discarded")).isZero();
     assertThat(getFigure(report, "cache of the whole database: entries that had changed"))
@@ -55,7 +67,7 @@ class ScenarioCommandsTest {
   void absentClientLosesExactlyTheChangedEntries() {
     ScenarioReport report =
         runScenario(
-            new AbsenceCommand(), "--cache-entries=10000 --oid-range=100000 --commits=1000");
+            new AbsenceCommand(), "--cache-entries=10000 --oid-range=100000 --commits=1000 --tls");
 
     assertThat(getFigure(report, "single return: entries that had changed")).isPositive();
     assertThat(getFigure(report, "single return: unchanged entries kept, %")).isEqualTo(100);
