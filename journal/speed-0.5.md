@@ -2,6 +2,7 @@
 
 c92ded15 ("old") is the last commit before the speed work. 8a3fbeca ("new") has [deltas in the log](log-deltas.md), [paced merges and smaller deltas](paced-merges.md),
 [reservations for plain retries](plain-retries.md) and [overload control](overload-control.md). It predates the later tries against the slower renders.
+[Later runs](long-runs-0.5.md) do not support this entry's guesses that the merges caused the stall, and the deltas in the log the slower renders.
 
 | `vandel`, three servers | Old | New | Least | Target | Result |
 |---|---|---|---|---|---|
