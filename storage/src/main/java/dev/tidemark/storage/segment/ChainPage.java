@@ -45,10 +45,14 @@ final class ChainPage extends IndexPage {
 
   private ChainTable loadTable() {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment entries = readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, false, arena));
+      UsedBlocks blocks = new UsedBlocks();
+      MemorySegment entries =
+          readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, false, arena), blocks::addSlots);
       int entryCount = getStoredState().entryCount();
       ChainTable loaded = new ChainTable(computeBucketCount(entryCount));
-      for (int slot = 0; slot < SLOT_COUNT && usedCount < entryCount; slot++) {
+      for (int slot = blocks.findNextSlot(0);
+          slot < SLOT_COUNT && usedCount < entryCount;
+          slot = blocks.findNextSlot(slot + 1)) {
         int segmentId = (int) entries.getAtIndex(WORD, 2L * slot);
         if (segmentId != 0) {
           loaded.putEntry(slot, segmentId, entries.getAtIndex(WORD, 2L * slot + 1));

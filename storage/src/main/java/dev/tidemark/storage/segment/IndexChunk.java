@@ -3,7 +3,6 @@ package dev.tidemark.storage.segment;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.BitSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,13 @@ final class IndexChunk {
     void writeTo(ByteBuffer buffer) {
       buffer.putLong(fileId).putLong(offset).putInt(length);
     }
+  }
+
+  /** Receives the slots {@code [firstSlot, endSlot)} of a run. */
+  interface RunVisitor {
+    RunVisitor NONE = (_, _) -> {};
+
+    void visitRun(int firstSlot, int endSlot);
   }
 
   private final ByteBuffer buffer;
@@ -68,19 +74,13 @@ final class IndexChunk {
     return intact ? Pointer.readPointer(buffer) : null;
   }
 
-  static void applyChunk(MemorySegment chunk, MemorySegment entries) {
-    applyChunk(chunk, entries, null);
-  }
-
-  /** Also adds the chunk's slots to {@code slots}, unless that is null. */
-  static void applyChunk(MemorySegment chunk, MemorySegment entries, @Nullable BitSet slots) {
+  /** Copies the runs of {@code chunk} to {@code entries}, and passes each to {@code visitor}. */
+  static void applyChunk(MemorySegment chunk, MemorySegment entries, RunVisitor visitor) {
     ByteBuffer buffer = chunk.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN).position(HEADER_BYTES);
     while (buffer.hasRemaining()) {
       int firstSlot = buffer.getInt();
       int entryCount = buffer.getInt();
-      if (slots != null) {
-        slots.set(firstSlot, firstSlot + entryCount);
-      }
+      visitor.visitRun(firstSlot, firstSlot + entryCount);
       long targetOffset = (long) firstSlot * IndexPage.ENTRY_BYTES;
       int length = entryCount * IndexPage.ENTRY_BYTES;
       MemorySegment.copy(chunk, buffer.position(), entries, targetOffset, length);

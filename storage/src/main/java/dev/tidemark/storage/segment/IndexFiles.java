@@ -8,6 +8,7 @@ import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.StoreFiles;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import dev.tidemark.storage.segment.IndexChunk.RunVisitor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -83,12 +84,13 @@ final class IndexFiles implements AutoCloseable {
   /**
    * Verifies the page's chain, and only then applies it to zeroed memory from {@code allocator}.
    */
-  MemorySegment readPage(IndexPage.State state, Supplier<MemorySegment> allocator) {
+  MemorySegment readPage(
+      IndexPage.State state, Supplier<MemorySegment> allocator, RunVisitor visitor) {
     try (Arena arena = Arena.ofConfined()) {
       List<MemorySegment> chunks = new ArrayList<>();
       var _ = readChunks(state, 0, arena, chunks);
       MemorySegment entries = allocator.get();
-      chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries));
+      chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries, visitor));
       return entries;
     }
   }
@@ -102,7 +104,7 @@ final class IndexFiles implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       List<MemorySegment> chunks = new ArrayList<>();
       Pointer rest = readChunks(state, firstFileId, arena, chunks);
-      chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries, slots));
+      chunks.reversed().forEach(chunk -> IndexChunk.applyChunk(chunk, entries, slots::set));
       return rest;
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import dev.tidemark.base.Invariant;
 import dev.tidemark.protocol.ObjectKind;
 import dev.tidemark.storage.segment.IndexChunk.Pointer;
+import dev.tidemark.storage.segment.IndexChunk.RunVisitor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -71,6 +72,7 @@ sealed class IndexPage permits ChainPage {
   private final IndexFiles files;
   private final Arena arena;
   private final boolean dense;
+  private final UsedBlocks usedBlocks = new UsedBlocks();
   private volatile @Nullable MemorySegment entries;
   private State storedState;
   private boolean closed;
@@ -111,16 +113,18 @@ sealed class IndexPage permits ChainPage {
   private synchronized MemorySegment loadEntries() {
     MemorySegment loaded = entries;
     if (loaded == null) {
-      loaded = readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, dense, arena));
+      loaded =
+          readStoredEntries(() -> Libc.mapMemory(PAGE_BYTES, dense, arena), usedBlocks::addSlots);
       entries = loaded;
     }
     return loaded;
   }
 
   /** Reads the page as of the last checkpoint into zeroed memory from {@code allocator}. */
-  final synchronized MemorySegment readStoredEntries(Supplier<MemorySegment> allocator) {
+  final synchronized MemorySegment readStoredEntries(
+      Supplier<MemorySegment> allocator, RunVisitor visitor) {
     Invariant.check(!closed, "the store is open");
-    return files.readPage(storedState, allocator);
+    return files.readPage(storedState, allocator, visitor);
   }
 
   /** Waits for a running load, after which the index files may be closed. */
@@ -155,12 +159,27 @@ sealed class IndexPage permits ChainPage {
   }
 
   /**
+   * Returns the lowest OID of this page in {@code [firstOid, endOid)} that has an entry, or {@code
+   * endOid} if there is none. Both bounds are within this page or at its end.
+   */
+  long findNextOid(long firstOid, long endOid) {
+    long oid = firstOid;
+    // getTidWord loads the page, which fills usedBlocks.
+    while (oid < endOid && getTidWord(oid) == 0) {
+      int slot = getSlot(oid);
+      oid += usedBlocks.findNextSlot(slot + 1) - slot;
+    }
+    return Math.min(oid, endOid);
+  }
+
+  /**
    * A {@code tid} of 0 removes an existing entry. Returns whether it is the entry's first unsaved
    * change.
    */
   boolean putEntry(long oid, long tid, long address) {
     if (getTid(oid) == 0) {
       entryCount++;
+      usedBlocks.addSlots(getSlot(oid), getSlot(oid) + 1);
     } else if (tid == 0) {
       entryCount--;
     }

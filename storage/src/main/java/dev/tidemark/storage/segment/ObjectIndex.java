@@ -139,12 +139,10 @@ final class ObjectIndex {
       }
       IndexPage page = Objects.requireNonNull(pages.get(number));
       long pageEndOid = Math.min(endOid, pageFirstOid + IndexPage.SLOT_COUNT);
-      for (long oid = Math.max(firstOid, pageFirstOid);
+      for (long oid = page.findNextOid(Math.max(firstOid, pageFirstOid), pageEndOid);
           oid < pageEndOid && oids.size() < maxCount;
-          oid++) {
-        if (page.getTid(oid) != 0) {
-          oids.add(oid);
-        }
+          oid = page.findNextOid(oid + 1, pageEndOid)) {
+        oids.add(oid);
       }
     }
     return oids.toLongArray();
@@ -158,7 +156,9 @@ final class ObjectIndex {
     }
     IndexPage page = Objects.requireNonNull(pages.get(number));
     long endOid = (number + 1) << IndexPage.SLOT_BITS;
-    for (long oid = Math.max(firstOid, endOid - IndexPage.SLOT_COUNT); oid < endOid; oid++) {
+    for (long oid = page.findNextOid(Math.max(firstOid, endOid - IndexPage.SLOT_COUNT), endOid);
+        oid < endOid;
+        oid = page.findNextOid(oid + 1, endOid)) {
       long tid = page.getTid(oid);
       if (tid > 0) {
         long address = page.getAddress(oid);

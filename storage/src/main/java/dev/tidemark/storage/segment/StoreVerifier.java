@@ -68,7 +68,7 @@ public final class StoreVerifier {
       MemorySegment scratchPage = arena.allocate(IndexPage.PAGE_BYTES);
       for (IndexPage.State page : manifest.pages()) {
         cancellationCheck.run();
-        store.indexFiles.readPage(page, () -> scratchPage);
+        store.indexFiles.readPage(page, () -> scratchPage, IndexChunk.RunVisitor.NONE);
       }
       long intactTid = manifest.historyFloorTid();
       IntSet damagedSegmentIds = new IntOpenHashSet();

@@ -2,14 +2,18 @@ package dev.tidemark.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.storage.StoreReader;
 import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +102,66 @@ final class IndexCheckpointTest {
       checkChains(segmentIdsByOid);
     }
     assertThat(files.getSizeBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void scansFindEveryEntryOfLoadedAndUnloadedPages() throws IOException {
+    int endOid = 4 * IndexPage.SLOT_COUNT;
+    NavigableSet<Long> oids = new TreeSet<>();
+    for (int round = 0; round < 60; round++) {
+      // Runs begin next to the boundaries of blocks, of bitmap words and of pages.
+      int alignment = List.of(1, 256, 64 * 256, IndexPage.SLOT_COUNT).get(round % 4);
+      long firstOid = Math.max(0, random.nextInt(endOid) / alignment * alignment - round % 3);
+      int runLength = List.of(1, 1, 2, 256, 700).get(round % 5);
+      for (long oid = firstOid; oid < firstOid + runLength; oid++) {
+        index.putEntry(oid, 1, 1);
+        oids.add(oid);
+      }
+      checkScans(oids, endOid);
+      writeCheckpoint();
+      reopenIndex();
+      if (random.nextBoolean()) {
+        checkScans(oids, endOid);
+      }
+    }
+  }
+
+  @Test
+  void loadOfAnIsolatedChainSkipsEmptySlots() throws IOException {
+    int pageCount = 1024;
+    for (long pageNumber = 0; pageNumber < pageCount; pageNumber++) {
+      // The key of a page's first OID is in the last slot.
+      index.putChain(pageNumber * IndexPage.SLOT_COUNT, 1, 1);
+    }
+    writeCheckpoint();
+    reopenIndex();
+    long startFaultCount = ObjectIndexTest.readMinorFaultCount();
+
+    int chainCount = index.listChains(_ -> true).size();
+
+    assertThat((ObjectIndexTest.readMinorFaultCount() - startFaultCount) / pageCount)
+        .as("page faults per chain")
+        .isLessThan(64);
+    assertThat(chainCount).isEqualTo(pageCount);
+  }
+
+  private void checkScans(NavigableSet<Long> oids, int maxOid) {
+    for (int round = 0; round < 20; round++) {
+      long firstOid = random.nextInt(maxOid);
+      long endOid = firstOid + random.nextInt(maxOid);
+      int maxCount = random.nextInt(2000);
+      assertThat(index.listOids(firstOid, endOid, maxCount))
+          .isEqualTo(
+              oids.subSet(firstOid, endOid).stream()
+                  .limit(maxCount)
+                  .mapToLong(Long::longValue)
+                  .toArray());
+    }
+    List<Long> visitedOids = new ArrayList<>();
+    for (long oid = 0; oid != StoreReader.END_OF_INDEX; ) {
+      oid = index.visitPage(oid, (visitedOid, _, _, _) -> visitedOids.add(visitedOid));
+    }
+    assertThat(visitedOids).isEqualTo(List.copyOf(oids));
   }
 
   private boolean removeChain(long oid) {

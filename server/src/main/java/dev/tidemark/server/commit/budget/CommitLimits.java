@@ -26,7 +26,7 @@ public final class CommitLimits {
   /** Bounds the time for which one commit occupies the apply thread. */
   private static final long MAX_LEAF_BYTES = 2L * Limits.MAX_COMMIT_BYTES;
 
-  /** An index page retains about 380 bytes of heap, and at least 4 KiB of native memory. */
+  /** An index page retains about 480 bytes of heap, and at least 4 KiB of native memory. */
   private static final int HEAP_BYTES_PER_INDEX_PAGE = 16 << 10;
 
   private final long ownHeapBytes;
