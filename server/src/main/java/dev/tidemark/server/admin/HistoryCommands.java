@@ -138,14 +138,6 @@ public final class HistoryCommands {
           NodeRepair.repairNodes(replica.get().getMirroredStore(), Json.decode(body, long[].class));
           return new byte[0];
         });
-    commands.register(
-        UsagePages.COMMAND,
-        Role.READ,
-        PAGE_MEMORY_BYTES,
-        body ->
-            Json.encode(
-                UsagePages.answerRequest(
-                    replica.get().getStore(), Json.decode(body, UsagePages.Request.class))));
     new ScanCommands(replica).registerCommands(commands);
   }
 

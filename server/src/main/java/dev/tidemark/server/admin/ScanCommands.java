@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the commands with which {@code verify} and {@code export} scan the store. Thread-safe.
+ * Answers the commands with which {@code verify}, {@code export} and {@code usage} scan the store.
+ * Thread-safe.
  */
 final class ScanCommands {
   /** A scan holds up to 4 MiB of heap, and usually a tenth of that. */
@@ -42,6 +43,13 @@ final class ScanCommands {
     commands.register(RangeVerifier.COMMAND, Role.ADMIN, this::verifyRange);
     commands.register(ExportPages.PLAN_COMMAND, Role.READ, this::planPart);
     commands.register(ExportPages.COMMAND, Role.READ, ExportPages.MEMORY_BYTES, this::readPage);
+    commands.register(UsagePages.COMMAND, Role.READ, UsagePages.MEMORY_BYTES, this::measureUsage);
+  }
+
+  private byte[] measureUsage(byte[] body) {
+    UsagePages.Request request = Json.decode(body, UsagePages.Request.class);
+    return Json.encode(
+        UsagePages.answerRequest(replica.get().getStore(), request, largeObjectLock));
   }
 
   private byte[] planRanges(byte[] body) {
