@@ -47,7 +47,7 @@ class WrongClockTest {
   private TidemarkClient client = server.createClientBuilder().connect();
   private final List<Long> tids = new ArrayList<>();
 
-  /** The commits that recorded a reading of a correct clock. */
+  /** Each commit's time by a correct clock: the server's, or else the client's. */
   private final NavigableMap<Long, Instant> correctTimesByTid = new TreeMap<>();
 
   @AfterEach
@@ -199,9 +199,11 @@ class WrongClockTest {
   private void recordCorrectTime(long tid) {
     try (ControlClient control =
         ControlClient.connect(server.getAddress(), Duration.ofMinutes(1))) {
-      CommitTime time =
-          CommitListing.fetchPage(control, tid - 1, tid, 1).commits().getFirst().time();
-      LongStream.of(time.micros(), time.alternativeMicros())
+      CommitListing.Commit commit =
+          CommitListing.fetchPage(control, tid - 1, tid, 1).commits().getFirst();
+      CommitTime time = commit.time();
+      // The server's readings come last, and so replace the client's if one is correct.
+      LongStream.of(commit.clientMicros(), time.micros(), time.alternativeMicros())
           .mapToObj(Tids::toInstant)
           .filter(reading -> Duration.between(reading, Instant.now()).abs().toHours() == 0)
           .forEach(reading -> correctTimesByTid.put(tid, reading));

@@ -50,7 +50,8 @@ public interface CommitHistory {
    *
    * @throws SnapshotTooOldException if the change log no longer reaches back to {@code time}
    * @throws AmbiguousTimeException if a commit next to {@code time} has no time, or two on
-   *     different sides of it, or if the times run backward across it
+   *     different sides of it (on a standalone server, one may be its client's), or if the times
+   *     run backward across it
    */
   long findTidAt(Instant time);
 

@@ -33,6 +33,17 @@ public record CommitTime(long micros, long alternativeMicros, boolean disputedBy
     return micros != alternativeMicros;
   }
 
+  /**
+   * Returns whether the committing client's time, or 0 if none, disagrees with the earlier time.
+   */
+  public boolean differsFromClient(long clientMicros) {
+    long earliestMicros = getEarliestMicros();
+    return isKnown()
+        && clientMicros != 0
+        && (clientMicros < earliestMicros - TOLERANCE_MICROS
+            || clientMicros > earliestMicros + TOLERANCE_MICROS);
+  }
+
   public long getEarliestMicros() {
     return Math.min(micros, alternativeMicros);
   }

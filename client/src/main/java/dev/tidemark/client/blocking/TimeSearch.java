@@ -58,6 +58,9 @@ final class TimeSearch {
     if (lastBefore != null && !isCertainlyBefore(getTime(lastBefore))) {
       throw createRefusal(lastBefore);
     }
+    if (lastBefore != null) {
+      checkClientTime(lastBefore);
+    }
     for (LoggedCommit commit : fetchCommits(timeTid, resultTid, MAX_CHECKED_COUNT)) {
       if (isCertainlyAfter(getTime(commit))) {
         throw createRefusal(commit);
@@ -79,12 +82,32 @@ final class TimeSearch {
     }
   }
 
+  /**
+   * Only the clients' clocks show that a standalone server has started with a wrong one. That
+   * affects the commits next to the result, so a client's own error matters only there.
+   */
+  private void checkClientTime(LoggedCommit commit) {
+    CommitTime commitTime = getTime(commit);
+    long clientMicros = commit.record().getClientMicros();
+    if (commitTime.differsFromClient(clientMicros)
+        && (clientMicros > targetMicros) != isCertainlyAfter(commitTime)) {
+      throw createRefusal(
+          commit.getTid(),
+          "is dated %s by the server and %s by its client"
+              .formatted(Tids.toInstant(commitTime.micros()), Tids.toInstant(clientMicros)));
+    }
+  }
+
   /** Refuses if a commit above {@code resultTid} may be dated up to the target. */
   private void checkFollowingCommits(long resultTid) {
     List<LoggedCommit> commits = fetchCommits(resultTid, lastTid, MAX_CHECKED_COUNT);
     if (!commits.isEmpty() && !isCertainlyAfter(getTime(commits.getFirst()))) {
       throw createRefusal(commits.getFirst());
     }
+    commits.stream()
+        .filter(commit -> commit.record().getClientMicros() != 0)
+        .findFirst()
+        .ifPresent(this::checkClientTime);
     LoggedCommit disputed = null;
     for (LoggedCommit commit : commits) {
       CommitTime commitTime = getTime(commit);
@@ -188,7 +211,7 @@ final class TimeSearch {
 
   private AmbiguousTimeException createRefusal(long tid, String reason) {
     return new AmbiguousTimeException(
-        "The commits up to %s cannot be determined, because a server's clock was wrong: TID %s %s. Select by TID, or choose another time"
+        "The commits up to %s cannot be determined, because a clock was wrong: TID %s %s. Select by TID, or choose another time"
             .formatted(time, tid, reason));
   }
 

@@ -26,9 +26,6 @@ final class TimeTarget {
   /** This machine may have the server's wrong clock, so only a larger lead settles a dispute. */
   private static final long MAX_DISPUTED_LEAD_MICROS = TimeUnit.DAYS.toMicros(1);
 
-  /** The difference up to which a client's clock agrees with the server's. */
-  private static final long CLIENT_TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
-
   private final long targetMicros;
   private final long nowMicros;
 
@@ -66,7 +63,7 @@ final class TimeTarget {
    */
   void addCommit(long tid, CommitTime time, long clientMicros) {
     long earlierMicros = Math.min(time.micros(), time.alternativeMicros());
-    boolean clientDiffers = isDisputedByClient(time, clientMicros);
+    boolean clientDiffers = time.differsFromClient(clientMicros);
     if (time.isKnown() && time.micros() <= targetMicros) {
       lastBeforeByServerTid = tid;
     }
@@ -117,15 +114,7 @@ final class TimeTarget {
     return time.isKnown()
         && !time.isDisputed()
         && !time.disputedByClient()
-        && !isDisputedByClient(time, clientMicros);
-  }
-
-  private static boolean isDisputedByClient(CommitTime time, long clientMicros) {
-    long earlierMicros = Math.min(time.micros(), time.alternativeMicros());
-    return time.isKnown()
-        && clientMicros != 0
-        && (clientMicros < earlierMicros - CLIENT_TOLERANCE_MICROS
-            || clientMicros > earlierMicros + CLIENT_TOLERANCE_MICROS);
+        && !time.differsFromClient(clientMicros);
   }
 
   /**

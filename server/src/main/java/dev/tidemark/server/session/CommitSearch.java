@@ -36,7 +36,9 @@ public final class CommitSearch {
     this.lastTid = request.maxTid();
   }
 
-  /** The records of the result have their details, write sets and added references. */
+  /**
+   * The records of the result have their details, client's time, write set and added references.
+   */
   public static CommitList listCommits(ChangeLog changeLog, ListCommits request) {
     return search(
         changeLog,
@@ -44,7 +46,9 @@ public final class CommitSearch {
         record ->
             record
                 .selectDetails()
-                .withFields(record.selectFields(Field.WRITE_SET, Field.ADDED_REFERENCES)));
+                .withFields(
+                    record.selectFields(
+                        Field.CLIENT_TIME, Field.WRITE_SET, Field.ADDED_REFERENCES)));
   }
 
   /** Like {@link #listCommits}, with the whole records. */
