@@ -62,13 +62,14 @@ class UnrecordedClockStepTest {
     directory.initialize(UUID.randomUUID(), List.of(member), false, _ -> settings);
     config = ServerConfig.read(directory.getConfigFile(0), settings);
 
-    saveCommits(new Environment(LEVEL_OF_RELEASE_0_4, Duration.ZERO), 1, 0);
-    // These exceed the page that a search checks after its result.
-    saveCommits(new Environment(LEVEL_OF_RELEASE_0_4, CLOCK_ERROR), 3, 200 << 10);
-    long expectedTid = saveCommits(new Environment(LEVEL_OF_RELEASE_0_4, Duration.ZERO), 1, 0);
-    Instant time = Instant.now().plusSeconds(5);
+    // The system's clock stands in for a fast one, which the client shares. These commits exceed
+    // the page that a search checks after its result.
+    saveCommits(new Environment(LEVEL_OF_RELEASE_0_4, Duration.ZERO), 3, 200 << 10);
+    long expectedTid =
+        saveCommits(new Environment(LEVEL_OF_RELEASE_0_4, CLOCK_ERROR.negated()), 1, 0);
+    Instant time = Instant.now().minus(CLOCK_ERROR).plusSeconds(5);
     // This offset stands in for the hours in which the clock catches up with the TIDs.
-    Environment upgraded = new Environment(FormatLevels.MAX, CLOCK_ERROR.multipliedBy(2));
+    Environment upgraded = new Environment(FormatLevels.MAX, CLOCK_ERROR);
     saveCommits(upgraded, 1, 0);
 
     long tid = callWithServer(upgraded, client -> findTidAt(client, time, expectedTid));
