@@ -1,6 +1,7 @@
 package dev.tidemark.server.command;
 
 import dev.tidemark.protocol.ErrorCode;
+import dev.tidemark.replication.MemberRemovedException;
 import dev.tidemark.server.state.FormatLevelException;
 import dev.tidemark.storage.DamagedRecordException;
 import dev.tidemark.transport.control.ControlException;
@@ -39,7 +40,8 @@ public final class Failures {
       case CommandException expected -> expected;
       case ControlException refusal ->
           new CommandException(getExitCode(refusal.getCode()), message);
-      case FormatLevelException _ -> new CommandException(ExitCode.USAGE, message);
+      case FormatLevelException _, MemberRemovedException _ ->
+          new CommandException(ExitCode.USAGE, message);
       case DamagedRecordException _ -> new CommandException(ExitCode.CORRUPTION, message);
       case BindException _ ->
           new CommandException(ExitCode.IN_USE, String.valueOf(outermost.getMessage()));

@@ -34,6 +34,7 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.BindException;
@@ -298,6 +299,18 @@ public final class NettyPeerTransport implements PeerTransport, Scheduler, AutoC
     @Override
     public void channelActive(ChannelHandlerContext context) {
       handler.onOpen(this);
+    }
+
+    /**
+     * Sends the frames that have waited for the TLS handshake, before any input is delivered. Input
+     * may close the connection, which would discard them, and a refused peer needs our hello.
+     */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        flush();
+      }
+      context.fireUserEventTriggered(event);
     }
 
     @Override
