@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -176,12 +177,27 @@ final class ChunkUploader {
   /** Every call of the upload waits here. An exception of {@code repetition} itself is final. */
   private <T> T awaitWithRetries(
       CompletableFuture<T> firstResult, Supplier<CompletableFuture<T>> repetition) {
-    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    return awaitWithRetries(firstResult, repetition, retryTimeout, System::nanoTime);
+  }
+
+  /**
+   * {@code retryTimeout} starts at the first failure, since a transfer may take longer by itself.
+   */
+  static <T> T awaitWithRetries(
+      CompletableFuture<T> firstResult,
+      Supplier<CompletableFuture<T>> repetition,
+      Duration retryTimeout,
+      LongSupplier nanoClock) {
+    Long firstFailureNanos = null;
     for (CompletableFuture<T> result = firstResult; ; result = repetition.get()) {
       try {
         return Futures.await(result);
       } catch (UnavailableException | CommitOutcomeUnknownException | SnapshotTooOldException e) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        long nowNanos = nanoClock.getAsLong();
+        if (firstFailureNanos == null) {
+          firstFailureNanos = nowNanos;
+        }
+        if (nowNanos - firstFailureNanos >= retryTimeout.toNanos()) {
           throw new UnavailableException(
               "The upload saved nothing for retryTimeout=%s. %s"
                   .formatted(retryTimeout, e.getMessage()));
