@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ public final class CommitPages {
 
   /** Each may wait for the disk, and a page must be answered within the request's timeout. */
   private static final int MAX_PAGE_LOADS = 1024;
+
+  /** A load of a missing or damaged version takes a round trip to a peer, which may be distant. */
+  private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A scan may find only the whole records of a commit, or only its patches. */
   private static final int MAX_SCANS_PER_COMMIT = 3;
@@ -132,7 +137,7 @@ public final class CommitPages {
               : ErrorCode.CHANGES_EXPIRED,
           "The changes from TID " + request.firstTid() + " on are not retained");
     }
-    PageBuilder page = new PageBuilder(replica.getCore().getStore(), request);
+    PageBuilder page = new PageBuilder(replica.getCore().getStore(), request, System::nanoTime);
     commits.forEach(page::addCommit);
     // The horizon is checked after the reads, which reclamation may have raced with.
     Refused tooOld = replica.getCore().getState().findSnapshotError(page.oldestSnapshotTid);
@@ -142,9 +147,11 @@ public final class CommitPages {
     return page.encode(commits.isEmpty() ? request.lastTid() : commits.getLast().tid());
   }
 
-  private static final class PageBuilder {
+  static final class PageBuilder {
     private final StoreReader store;
     private final Request request;
+    private final LongSupplier nanoClock;
+    private final long startNanos;
     private final CommitScanner scanner;
     private final List<Item> items = new ArrayList<>();
     private Long2ObjectMap<WholeVersion> scannedWrites = new Long2ObjectOpenHashMap<>();
@@ -163,9 +170,11 @@ public final class CommitPages {
     /** The record of the commit that is being visited, until its first item is added. */
     private @Nullable Item pendingRecord;
 
-    PageBuilder(StoreReader store, Request request) {
+    PageBuilder(StoreReader store, Request request, LongSupplier nanoClock) {
       this.store = store;
       this.request = request;
+      this.nanoClock = nanoClock;
+      this.startNanos = nanoClock.getAsLong();
       this.scanner = store.createScanner();
     }
 
@@ -184,7 +193,7 @@ public final class CommitPages {
       if (firstOmitted != null || (tid == request.firstTid() && oid < request.firstOid())) {
         return;
       }
-      if (sizeBytes + omittedBytes >= PAGE_BYTES || loadCount >= MAX_PAGE_LOADS) {
+      if (sizeBytes + omittedBytes >= PAGE_BYTES || loadCount >= MAX_PAGE_LOADS || isOverdue()) {
         firstOmitted = new Item(tid, oid, null);
         return;
       }
@@ -208,6 +217,11 @@ public final class CommitPages {
       if (version.startTid() == tid && !tryAddLargeItem(tid, oid, snapshotTid)) {
         addItem(new Item(tid, oid, version.envelope()));
       }
+    }
+
+    /** Returns false until the first load, so that every page advances. */
+    private boolean isOverdue() {
+      return loadCount > 0 && nanoClock.getAsLong() - startNanos >= MAX_PAGE_NANOS;
     }
 
     /** Returns false for a small version, and for a damaged one, which only a load repairs. */
