@@ -136,7 +136,30 @@ final class AccessCommand {
         return editor.updatePolicy(policy -> policy.withGrant(name, grant));
       }
       TidemarkClient client = editor.getCluster().getClient();
-      return editor.updatePolicy(policy -> policy.withGrant(name, changeGrant(policy, client)));
+      AccessPolicy requested =
+          editor.updatePolicy(policy -> policy.withGrant(name, changeGrant(policy, client)));
+      // A primary of release 0.4 drops the types.
+      AccessPolicy stored = editor.readPolicy();
+      if (!typeNames.isEmpty()) {
+        checkTypesStored(name, requested.resolveGrant(name), stored.resolveGrant(name));
+      }
+      return stored;
+    }
+
+    /** Fails if {@code stored} admits any type in a collection that {@code requested} limits. */
+    static void checkTypesStored(String name, Grant requested, Grant stored) {
+      for (GrantedCollection collection : stored.collections()) {
+        if (collection.typeNames() == null
+            && requested
+                .findCollection(collection.oid())
+                .map(GrantedCollection::typeNames)
+                .isPresent()) {
+          throw new CommandException(
+              ExitCode.FAILURE,
+              "--type was not stored, because the primary runs release 0.4: %s may now write any type in %s. Repeat the command once all servers are upgraded"
+                  .formatted(name, collection.name()));
+        }
+      }
     }
 
     private Grant changeGrant(AccessPolicy policy, TidemarkClient client) {

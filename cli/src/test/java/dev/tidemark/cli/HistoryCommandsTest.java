@@ -107,6 +107,19 @@ class HistoryCommandsTest {
     assertThat(readValue(oid)).isEqualTo(2);
   }
 
+  /** Bug 1460. A primary of release 0.4 would collect, so the command itself must refuse. */
+  @Test
+  void gcRefusesAKeepBeyondTheHistoryBeforeAskingThePrimary() {
+    storeValue("", 0, 1);
+    storeValue("", oid, 2);
+    assertThat(run("history", "trim", "--keep", "0s").exitCode()).isZero();
+
+    Outcome outcome = run("gc", "--keep", "1h");
+
+    assertThat(outcome.output()).contains("--keep starts before the retained history");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.getCode());
+  }
+
   private static void runSubscription(ObjectDatabase database) {
     try (Subscription subscription = database.subscribe("search", Note.class, _ -> {})) {
       await().atMost(Duration.ofMinutes(1)).until(subscription::isDelivering);

@@ -3,6 +3,8 @@ package dev.tidemark.operations;
 import dev.tidemark.base.Units;
 import dev.tidemark.protocol.GarbageOptions;
 import dev.tidemark.protocol.GarbageReport;
+import dev.tidemark.protocol.Tids;
+import dev.tidemark.server.command.CommandException;
 import dev.tidemark.server.command.ConnectionOptions;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.command.OutputOptions;
@@ -64,8 +66,17 @@ public final class GcCommand implements Callable<Integer> {
     if (keptDuration.isZero()) {
       return Long.MAX_VALUE; // A fixed value for "now" lets a repeated command resume the run.
     }
-    // 0 would select the horizon. The primary refuses a TID before its history.
-    return Math.max(1, KeptHistory.findStartTid(cluster, keptDuration));
+    // 0 would select the horizon.
+    long startTid = Math.max(1, KeptHistory.findStartTid(cluster, keptDuration));
+    // The primary checks this too, unless it runs release 0.4, which would collect at its horizon.
+    long horizonTid = cluster.locate(null, cluster.getClient().getLastTid()).horizonTid();
+    if (startTid < horizonTid) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "Nothing was collected. --keep starts before the retained history, which starts at TID %s (%s). Choose a shorter --keep, or omit it"
+              .formatted(horizonTid, Tids.toInstant(horizonTid)));
+    }
+    return startTid;
   }
 
   private void printProgress(GarbageReport report) {
