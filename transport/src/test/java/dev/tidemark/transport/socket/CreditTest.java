@@ -17,6 +17,7 @@ import dev.tidemark.protocol.stream.TransferSink;
 import dev.tidemark.protocol.wire.BufferCache;
 import dev.tidemark.protocol.wire.FrameWriter;
 import dev.tidemark.protocol.wire.Frames;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.transport.socket.VirtualNetwork.Link;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -66,6 +67,20 @@ class CreditTest {
     assertThat(measurePongDelays(link, 20))
         .hasSizeGreaterThan(15)
         .allMatch(nanos -> nanos < 1_000_000_000L);
+  }
+
+  /** A client leaves even its only server after 4.4 s without input. */
+  @Test
+  @ExpectedFailure(bug = 1462, message = "the client's input during the first chunk")
+  void serverAnswersDuringAnUploadAtEightKilobytesPerSecond() {
+    Link link = network.connect(8_000, ROUND_TRIP);
+    long startBytes = link.client().connection.getReceivedBytes();
+    link.client().send(1, createUpload(400_000));
+    network.runFor(Duration.ofMillis(4400));
+
+    assertThat(link.client().connection.getReceivedBytes())
+        .as("the client's input during the first chunk")
+        .isGreaterThan(startBytes);
   }
 
   @Test
