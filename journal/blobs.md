@@ -39,7 +39,7 @@ One server and one client on 4 cores of a busy host, blobs of 768 MiB, the last 
 
 Overlapping commits gain half. Chunks of 1 MiB double the time of a range, and each takes two regions of a small G1 heap. No server thread
 was saturated: the event loop and the apply thread had the most CPU time. The upload misses its target of 500 MB/s, narrowly on a quiet machine once
-the JVMs are warm; see [Performance](../docs/performance.md#blobs-and-garbage-collection).
+the JVMs are warm; see [its figures](earlier-figures.md#blobs-and-garbage-collection).
 
 ## Mistakes
 

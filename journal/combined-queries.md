@@ -24,7 +24,7 @@ A term lists prefixes or names a range of them, in any map. `FirstEntries` skips
 
 ## Results
 
-`QueryBenchmark`; the current table is in `docs/performance.md`. Medians in ms on 4 CPUs of a busy host, at 30,000 and 1,000,000 articles:
+`QueryBenchmark`; a later table is [among the figures of 0.4](earlier-figures.md#queries). Medians in ms on 4 CPUs of a busy host, at 30,000 and 1,000,000 articles:
 
 | Change | Before | After |
 |---|---|---|

@@ -122,5 +122,5 @@ The ordinary commit, in µs of CPU time of all three servers, in three alternate
 So the medians are 4 to 13% higher, and 24% in the last row, on a machine whose load moved single runs by more than that. In a profile, the queues, the window and the spool had about 7% of the
 Java samples for small objects, half of that in `FairQueue`, and under 2% with keys. Two earlier runs of the first row, before the new transport, gave 132 and 95 against 118 and 86.
 
-[Performance](../docs/performance.md) has the current figures.
+[The figures of 0.4](earlier-figures.md#flow-control) are later.
 

@@ -124,4 +124,4 @@ commands of the run.
 | Backup | 256.5 (256–257) | 241 (185–271) | Below, by 6% |
 | Restore | 552.5 (390–715) | 383 (300–855) | Below, by 2% |
 
-These rates are not comparable with those of [Performance](../docs/performance.md#recovery), which are of 9 and 15 GB.
+These rates are not comparable with those of [release 0.4](earlier-figures.md#recovery), which are of 9 and 15 GB.

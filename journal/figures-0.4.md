@@ -112,7 +112,7 @@ Each group shared a host. Every run was checked, with no violation. Cells are th
 | | PostgreSQL, 300 s | 10x: 5.4 / 2,640, with 178,453 failures; steal 0.1 |
 | | `vandel`, 300 s | 4x: 3.0 / 42; the hot node's updates 221; steal 0.0 |
 | | `publishing`, three servers, 300 s | 8x: 4.2 / 45; steal 0.1 |
-| | `bench batch`, and `bench overload` at 12x for 60 s | [Published](../docs/performance.md#flow-control). Goodput was 57%, where 9x for 12 s had 135 and 141% on earlier commits. The cause was not traced |
+| | `bench batch`, and `bench overload` at 12x for 60 s | [Published](earlier-figures.md#flow-control). Goodput was 57%, where 9x for 12 s had 135 and 141% on earlier commits. The cause was not traced |
 
 We chose the scales of the five-minute runs from the steps, and all four were too high. So this commit has no score, and each run was made once. It predates the fix of bug 652.
 

@@ -193,7 +193,7 @@ slices of 4 clients delays large fleets: with 4,000 clients the visibility p99 o
 
 Commits `be8ad38` to `248186b` added the disk fence, sector stamps, epochs within a term, per-object reservation
 queues and the backup's sequential scan. A model that wrote none of them read each one and repeated the check.
-`docs/performance.md` has the faults and the times.
+[The figures of 0.4](earlier-figures.md#faults) have the faults and the times.
 
 | Run | Commit | Layout | Scale | Loads and commits of the 400 | Commits of the 32 | Crossed replies | Result |
 |---|---|---|---|---|---|---|---|
