@@ -8,6 +8,7 @@
 - **Fix:** The worker [renews the locks](../logged-votes.md#renewal) while it repeats its vote. The competitor gives up after 10 s, as it did, and frees its
   heap. A waiting repetition is the next to get the priority, so further competitors cannot pass it.
 - **Rejected:** Taking the priority from a holder that waits. The holder keeps up to half of the heap, and a commit with the priority may grow to 80%.
-- **Result:** The tester's case fails on 34ca6f08. It now saves the commit after 21 s, also with six competitors that retry (one run each).
+- **Result:** The original case fails on 34ca6f08. It now saves the commit after 21 s, also with six competitors that retry (one run each).
+- **Cost:** A thread and periodic outcome queries during a repetition. Other writers can wait for up to 60 s instead of 15. Not timed.
 - **Tests:** The tests of outcome queries in `LoggedVoteTest`, `test_slow_repetition_renews_the_locks_of_the_lost_vote`, and
   `VoteMemoryTest.waitingRepetitionTakesThePriorityBeforeOtherCommits`.

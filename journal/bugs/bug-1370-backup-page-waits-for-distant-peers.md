@@ -6,4 +6,5 @@
 - **Cause:** `CommitPages` limited a page to 1,024 loads, which assumed local reads. Each had become a round trip to a peer.
 - **Fix:** A page also ends after 1 s, once it has made a load. The format already lets a page end at any object.
 - **Limit:** The loads are still sequential, so such a backup copies one version for each round trip.
-- **Test:** `CommitPagesTest` of the server. In the tester's script, the first run with the delay now succeeds.
+- **Cost:** One reading of the clock for each load of a page, and more requests where loads are slow. Not timed.
+- **Test:** `CommitPagesTest` of the server. In the original script, the first run with the delay now succeeds.

@@ -9,4 +9,5 @@
 - **Fix:** `NettyPeerTransport` flushes when the handshake has succeeded and `TrustCheck` has accepted the certificate, which precedes all input.
   The exception exits with 2, as a start on the retired directory does.
 - **Why it was missed:** The simulation has no TLS, and `MembershipTest` runs without it.
-- **Tests:** `RemovedServerTest`, `FailuresTest`. In the tester's script, a replica and a voter with TLS and a voter without it exit with 2.
+- **Cost:** One more flush for each TLS connection between members.
+- **Tests:** `RemovedServerTest`, `FailuresTest`. In the original script, a replica and a voter with TLS and a voter without it exit with 2.

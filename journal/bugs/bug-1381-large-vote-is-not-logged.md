@@ -1,6 +1,6 @@
 # Bug 1381: a large vote is not logged (open)
 
-- **Found by:** the author of [logged votes](../logged-votes.md), as their limit.
+- **Found by:** the model that wrote [logged votes](../logged-votes.md), as their limit.
 - **Symptom:** A vote on over 16,384 existing objects is lost with an agent or a primary. A competitor commits at once, and `tpc_finish` raises
   `FinishFailedError` after another resource has committed. The same holds beyond 65,536 locks of all open votes, and 262,144 of one vote with its new objects.
 - **Cause:** A vote's locks must fit into one log entry, and every checkpoint has those of all open votes.

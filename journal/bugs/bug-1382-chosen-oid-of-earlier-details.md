@@ -1,6 +1,6 @@
 # Bug 1382: a chosen OID conflicts with an earlier commit's details (open)
 
-- **Found by:** the author of the fix of [bug 1180](bug-1180-details-replace-a-record.md), as its remainder.
+- **Found by:** the model that wrote the fix of [bug 1180](bug-1180-details-replace-a-record.md), as its remainder.
 - **Symptom:** A program stores a new object under an OID of its own choice, which no record has. The vote raises `ConflictError` if the details of an earlier
   commit through a connection have that OID. Nothing is saved or lost. A FileStorage accepts the store.
 - **Cause:** Details take OIDs from the sequence of records, and only a commit that chooses OIDs itself makes that sequence skip.

@@ -1,6 +1,6 @@
 # Bug 1384: a pack keeps less after a small jump of both clocks (open)
 
-- **Found by:** the author of the fix of [bug 1150](bug-1150-pack-trusts-the-callers-clock.md), as its remainder.
+- **Found by:** the model that wrote the fix of [bug 1150](bug-1150-pack-trusts-the-callers-clock.md), as its remainder.
 - **Symptom:** The caller's and the servers' clocks both jump forward by less than a tenth of a pack's age plus 10 minutes. The pack ends the undo of commits
   that are up to that much younger than its age, and collects what was unreachable then.
 - **Cause:** Only the servers' running time reveals such a jump. Its samples err by 7%, and it omits each restart, so the storage allows that tolerance.

@@ -1,6 +1,6 @@
 # Bug 1450: renewals of unsent votes delayed pongs and replies on a slow link
 
-- **Found by:** CI, in one run of `SlowTransfersTest`: one of 512 concurrent commits ended with an unknown outcome and an expired lease.
+- **Found by:** CI, in one run of the model-written `SlowTransfersTest`: one of 512 concurrent commits ended with an unknown outcome and an expired lease.
 - **Cause:** The client renewed each of its 128 open votes every 250 ms, also those that had not left its queue. The primary refused each
   such renewal. Both together were 2.4 MB in 40 s, on the ordered lane. By reading, a short stall shrinks that lane's window below
   this rate, because credit waits behind the upload, and pongs and `Saved` then queue behind the refusals.

@@ -9,5 +9,6 @@
   if an explicit `--type` was dropped.
 - **Limits:** A trim between the check and the start of the run is not noticed by a primary of 0.4, which also lacks the check of a mounted ZODB
   database. So the upgrade step still says to run no `gc` until all servers are upgraded. The grant is stored even if the command fails.
+- **Cost:** One more request for each of the two commands.
 - **Tests:** `HistoryCommandsTest.gcRefusesAKeepBeyondTheHistoryBeforeAskingThePrimary` and `GrantTypesTest`. Neither starts a server of 0.4;
   both commands were run against one, before and after the fix.
