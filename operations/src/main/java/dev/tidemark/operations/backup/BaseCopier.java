@@ -21,6 +21,7 @@ import dev.tidemark.storage.segment.SegmentChecker;
 import dev.tidemark.transport.control.ControlClient;
 import dev.tidemark.transport.control.ControlException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -39,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -107,16 +109,19 @@ final class BaseCopier {
                 TimeUnit.SECONDS);
         // Asked after the export, so the files hold every version above this horizon.
         long horizonTid = HistoryCommands.locate(server, position, position.tid()).horizonTid();
-        Inspection inspection =
-            inspectExport(server, export, copyFiles(server.getAddress(), export));
+        LongAccumulator lostPredecessorTid = new LongAccumulator(Math::max, 0);
+        boolean intact = copyFiles(server.getAddress(), export, lostPredecessorTid);
+        Inspection inspection = inspectExport(server, export, intact);
         long[] damagedOids = inspection.damagedOids();
         if (damagedOids.length == 0) {
-          if (inspection.intactTid() > horizonTid) {
+          // The repair of a header loses the object's history, and may leave no damaged file.
+          long intactTid = Math.max(inspection.intactTid(), lostPredecessorTid.get());
+          if (intactTid > horizonTid) {
             System.err.println(
                 "A superseded record is damaged or absent on the server, so the new base covers no TID below "
-                    + inspection.intactTid());
+                    + intactTid);
           }
-          long firstTid = Math.max(horizonTid, inspection.intactTid());
+          long firstTid = Math.max(horizonTid, intactTid);
           Base base = new Base(firstTid, export.checkpointTid(), timeMicros, writeFileList());
           long endTid = Math.max(base.computeReplayTid(), export.storeTid());
           return new CopiedBase(base, HistoryCommands.locate(server, position, endTid).position());
@@ -158,10 +163,14 @@ final class BaseCopier {
 
   /**
    * Makes {@link #storedFiles} a copy of {@code export}. Returns whether all segments are intact.
+   *
+   * @param lostPredecessorTid receives {@link SegmentChecker#getLostPredecessorTid} of every file,
+   *     whether it is copied or kept
    */
-  private boolean copyFiles(String address, Export export) throws IOException {
+  private boolean copyFiles(String address, Export export, LongAccumulator lostPredecessorTid)
+      throws IOException {
     List<ExportedFile> files = export.files();
-    Set<String> keptPaths = discardOtherFiles(files);
+    Set<String> keptPaths = discardOtherFiles(files, lostPredecessorTid);
     Progress progress =
         new Progress("Copying", files.stream().mapToLong(ExportedFile::sizeBytes).sum());
     List<Integer> missingIndexes = new ArrayList<>();
@@ -184,7 +193,7 @@ final class BaseCopier {
                     Objects.requireNonNullElseGet(
                         idleConnections.poll(), () -> cluster.connect(address));
                 try {
-                  return copyFile(server, export, index, progress);
+                  return copyFile(server, export, index, progress, lostPredecessorTid);
                 } finally {
                   idleConnections.add(server);
                 }
@@ -196,11 +205,17 @@ final class BaseCopier {
   }
 
   /** Deletes the stored files that are not among {@code files}, and returns the others' paths. */
-  private Set<String> discardOtherFiles(List<ExportedFile> files) throws IOException {
-    Map<String, String> versionsByPath =
-        files.stream().collect(Collectors.toMap(ExportedFile::path, ExportedFile::version));
+  private Set<String> discardOtherFiles(
+      List<ExportedFile> files, LongAccumulator lostPredecessorTid) throws IOException {
+    Map<String, ExportedFile> sourcesByPath =
+        files.stream().collect(Collectors.toMap(ExportedFile::path, file -> file));
     Predicate<BaseFile> isKept =
-        file -> file.version().equals(versionsByPath.get(file.path())) && isIntact(file.file());
+        file -> {
+          ExportedFile source = sourcesByPath.get(file.path());
+          return source != null
+              && file.version().equals(source.version())
+              && verifyKeptFile(file.file(), source, lostPredecessorTid);
+        };
     List<BaseFile> otherFiles =
         Workers.mapItems(
                 List.copyOf(storedFiles), file -> Optional.of(file).filter(isKept.negate()))
@@ -216,9 +231,13 @@ final class BaseCopier {
     return storedFiles.stream().map(BaseFile::path).collect(Collectors.toSet());
   }
 
-  private boolean isIntact(ArchiveFile file) {
+  /** Returns whether {@code file}, an earlier copy of {@code source}, matches its checksum. */
+  private boolean verifyKeptFile(
+      ArchiveFile file, ExportedFile source, LongAccumulator lostPredecessorTid) {
+    SegmentChecker checker = new SegmentChecker(source.recordBytes());
     try {
-      repository.verifyFile(file, _ -> {});
+      repository.copyFile(file, checker.wrapOutput(OutputStream.nullOutputStream()), _ -> {});
+      lostPredecessorTid.accumulate(checker.getLostPredecessorTid());
       return true;
     } catch (IOException _) {
       return false;
@@ -231,7 +250,12 @@ final class BaseCopier {
   }
 
   /** Returns false for a segment with a damaged record. */
-  private boolean copyFile(ControlClient server, Export export, int fileIndex, Progress progress)
+  private boolean copyFile(
+      ControlClient server,
+      Export export,
+      int fileIndex,
+      Progress progress,
+      LongAccumulator lostPredecessorTid)
       throws IOException {
     ExportedFile source = export.files().get(fileIndex);
     SegmentChecker checker = new SegmentChecker(source.recordBytes());
@@ -247,6 +271,7 @@ final class BaseCopier {
                 }
               }
             });
+    lostPredecessorTid.accumulate(checker.getLostPredecessorTid());
     boolean intact = checker.isIntact();
     BaseFile stored = new BaseFile(source.path(), intact ? source.version() : "", file);
     storedFiles.add(stored);

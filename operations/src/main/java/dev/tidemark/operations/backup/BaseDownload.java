@@ -10,7 +10,6 @@ import dev.tidemark.storage.MirroredFiles;
 import dev.tidemark.storage.segment.ExportInspector;
 import dev.tidemark.storage.segment.SegmentChecker;
 import dev.tidemark.storage.segment.SegmentObjectStore;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -56,17 +55,7 @@ final class BaseDownload {
     SegmentChecker checker = new SegmentChecker(recordBytes);
     SyncedFiles.writeFile(
         resolvePath(file),
-        output ->
-            repository.copyFile(
-                file.file(),
-                new FilterOutputStream(output) {
-                  @Override
-                  public void write(byte[] bytes, int offset, int length) throws IOException {
-                    checker.addBytes(bytes, offset, offset + length);
-                    output.write(bytes, offset, length);
-                  }
-                },
-                progress::advance));
+        output -> repository.copyFile(file.file(), checker.wrapOutput(output), progress::advance));
     return checker.isIntact();
   }
 

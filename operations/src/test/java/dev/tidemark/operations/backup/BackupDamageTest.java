@@ -3,8 +3,10 @@ package dev.tidemark.operations.backup;
 import static dev.tidemark.operations.backup.TestBackups.createStorageProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.base.io.FileTrees;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.operations.CommandOutcome;
 import dev.tidemark.operations.archive.ArchiveFile;
 import dev.tidemark.operations.backup.BackupWriter.Schedule;
@@ -12,7 +14,9 @@ import dev.tidemark.operations.backup.Base.BaseFile;
 import dev.tidemark.operations.repository.BackupStorage;
 import dev.tidemark.operations.repository.DirectoryStorage;
 import dev.tidemark.operations.repository.Repository;
+import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.ExitCode;
+import dev.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whichever file is damaged, a run either deletes nothing or leaves a backup that restores. */
 class BackupDamageTest {
@@ -204,8 +209,7 @@ class BackupDamageTest {
     fixture.runBackup().assertSuccess();
     long damagedTid = fixture.storeText("superseded version");
     long tid = fixture.storeText("current version");
-    fixture.server.getServer().getCore().takeCheckpoint();
-    fixture.server.restart();
+    restartAtCheckpoint();
     for (Path file : FileTrees.listFiles(directory.resolve("cluster"))) {
       if (file.toString().endsWith(".segment")) {
         Files.write(
@@ -220,6 +224,58 @@ class BackupDamageTest {
     fixture.runRestore().assertSuccess();
     fixture.assertRestoredState(tid);
     fixture.runRestore("--to=" + damagedTid).assertFailure(ExitCode.USAGE, "only the two ends");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void baseStartsAtTheVersionWhoseHeaderWasRepaired(boolean interrupted) throws Exception {
+    long lostTid = fixture.storeText("lost version");
+    long repairedTid = storeTextAndRepairItsHeader("repaired version");
+    long lastTid = fixture.storeText("current version");
+    if (interrupted) {
+      fixture.runBackup().assertSuccess();
+      try (Repository repository = TestBackups.openRepository(backup);
+          ManifestWriter writer = new ManifestWriter(repository)) {
+        writer.updateManifest(
+            manifest -> manifest.withBases(List.of(), manifest.getOldestBase().files()));
+      }
+    }
+
+    fixture.runBackup().assertSuccess();
+
+    assertThat(TestBackups.readManifest(backup).getOldestBase().firstTid()).isEqualTo(repairedTid);
+    fixture.runRestore("--to=" + lostTid).assertFailure(ExitCode.USAGE, "the backup covers");
+    fixture.assertRestores(repairedTid);
+    fixture.assertRestores(lastTid);
+  }
+
+  /** Returns the TID of {@code text} after the store has deleted the damaged segment. */
+  private long storeTextAndRepairItsHeader(String text) throws IOException {
+    // Each restart ends a segment, so the damaged one has no other record.
+    restartAtCheckpoint();
+    long tid = fixture.storeText(text);
+    restartAtCheckpoint();
+    ObjectStore store = fixture.server.getServer().getReplica().getStore();
+    Version version = store.load(TidemarkClient.ROOT_OID, tid);
+    List<Path> damagedFiles = new ArrayList<>();
+    for (Path file : FileTrees.listFiles(directory.resolve("cluster"))) {
+      if (file.toString().endsWith(".segment")
+          && Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+        damagedFiles.add(Files.write(file, new byte[Long.BYTES], StandardOpenOption.WRITE));
+      }
+    }
+    assertThat(damagedFiles).hasSize(1);
+    // A file with a second link is deleted at once instead of being kept for reuse.
+    Files.createLink(directory.resolve("damaged-link"), damagedFiles.getFirst());
+    store.repair(version);
+    store.sync();
+    await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(damagedFiles.getFirst()));
+    return tid;
+  }
+
+  private void restartAtCheckpoint() {
+    fixture.server.getServer().getCore().takeCheckpoint();
+    fixture.server.restart();
   }
 
   /** Returns the last TID, which the second base and the increments both hold. */

@@ -1,5 +1,7 @@
 package dev.tidemark.storage.segment;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.zip.CRC32C;
 
@@ -12,6 +14,7 @@ public final class SegmentChecker {
   private int headerLength;
   private int expectedChecksum;
   private int remainingPayloadBytes;
+  private long lostPredecessorTid;
   private boolean damaged;
 
   /** A reused file is longer than {@code recordBytes}, and its other bytes are ignored. */
@@ -29,6 +32,30 @@ public final class SegmentChecker {
               ? addPayloadBytes(bytes, index, limit - index)
               : addHeaderBytes(bytes, index, limit - index);
     }
+  }
+
+  /** Returns a stream that passes its bytes to {@link #addBytes} and to {@code output}. */
+  public OutputStream wrapOutput(OutputStream output) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int startOffset, int length) throws IOException {
+        addBytes(bytes, startOffset, startOffset + length);
+        output.write(bytes, startOffset, length);
+      }
+    };
+  }
+
+  /**
+   * Returns the highest TID so far of a record whose predecessor is {@link RecordAddress#LOST}, or
+   * 0. That record's object is unreadable at lower snapshots, even if every file is intact.
+   */
+  public long getLostPredecessorTid() {
+    return lostPredecessorTid;
   }
 
   /** Returns whether the bytes so far are {@code recordBytes} of complete, intact records. */
@@ -54,6 +81,9 @@ public final class SegmentChecker {
       headerLength += length;
       damaged = headerLength == RecordHeader.MAX_BYTES;
       return length;
+    }
+    if (header.previousAddress() == RecordAddress.LOST) {
+      lostPredecessorTid = Math.max(lostPredecessorTid, header.tid());
     }
     int consumedBytes = header.getHeaderBytes() - headerLength;
     headerLength = 0;

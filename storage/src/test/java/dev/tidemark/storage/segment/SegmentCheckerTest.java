@@ -3,6 +3,8 @@ package dev.tidemark.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,27 @@ class SegmentCheckerTest {
       assertThat(isIntact(damaged, 50)).as("byte %s", index).isFalse();
       assertThat(isIntact(Arrays.copyOf(records, index), 50)).isFalse();
     }
+  }
+
+  @Test
+  void reportsTheHighestTidWithALostPredecessor() throws IOException {
+    long address = RecordAddress.encodeAddress(1, 0, RecordHeader.MIN_BYTES);
+    SegmentChecker checker = new SegmentChecker(4 * RecordHeader.MIN_BYTES);
+    OutputStream output = checker.wrapOutput(OutputStream.nullOutputStream());
+
+    output.write(encodeDelete(8, RecordAddress.NONE));
+    output.write(encodeDelete(9, address));
+    assertThat(checker.getLostPredecessorTid()).isZero();
+    output.write(encodeDelete(7, RecordAddress.LOST));
+    output.write(encodeDelete(3, RecordAddress.LOST));
+
+    assertThat(checker.getLostPredecessorTid()).isEqualTo(7);
+    assertThat(checker.isIntact()).isTrue();
+  }
+
+  private static byte[] encodeDelete(long tid, long previousAddress) {
+    return RecordHeader.createHeader(5, tid, null, previousAddress, RecordAddress.NONE)
+        .encodeHeader();
   }
 
   private boolean isIntact(byte[] file, int pieceBytes) {
