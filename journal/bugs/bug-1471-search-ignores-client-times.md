@@ -9,6 +9,6 @@
   result has a client's time that differs by over 1 s and lies on the other side. `restore` shares that comparison.
 - **Not chosen:** Comparing every commit of the page. One client with a wrong clock would then make nearly every search fail.
 - **Cost:** 10 bytes for each listed commit of a standalone server, and no further request. A search is now also refused if the commit next to
-  its result comes from a client whose own clock is wrong, because the record does not show which clock that is.
+  its result comes from a client whose own clock is wrong, or was in transit at that time and took over 1 s. The record does not show the difference.
 - **Remains:** A server of 0.4 omits the field. If the server and the committing client share a wrong clock, nothing records the true time.
 - **Test:** `WrongClockTest` now probes the true time of every commit. Five of its twelve faults fail without the fix.
