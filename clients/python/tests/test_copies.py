@@ -22,6 +22,7 @@ from ZODB.Connection import TransactionMetaData
 from ZODB.FileStorage import FileStorage
 from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError, UndoError
 from ZODB.serialize import ObjectWriter
+from ZODB.tests.hexstorage import HexStorage
 from ZODB.utils import load_current, p64, u64, z64
 
 from tidemark_zodb import TidemarkStorage, restoring
@@ -556,3 +557,38 @@ def test_copy_follows_the_jump_of_a_restored_source(deployment, source):
         copy_incrementally(source.storage, storage)
     with open_database(deployment) as database:
         assert list_pages(database) == list_pages(source)
+
+
+@pytest.mark.parametrize("source_kind", ["file", "tidemark"])
+def test_copy_without_the_wrapper_includes_blobs(create_deployment, tmp_path, source_kind):
+    raw_source = (
+        FileStorage(str(tmp_path / "Data.fs"), blob_dir=str(tmp_path / "blobs"))
+        if source_kind == "file"
+        else TidemarkStorage(create_deployment().socket_path, timeout=120)
+    )
+    socket_path = create_deployment().socket_path
+    with closing(ZODB.DB(HexStorage(raw_source))) as source:
+        add_page(source, "first")
+        add_page(source, "second")
+        with closing(TidemarkStorage(socket_path, timeout=120)) as storage:
+            storage.copyTransactionsFrom(raw_source)
+    with closing(ZODB.DB(HexStorage(TidemarkStorage(socket_path, timeout=120)))) as database:
+        database.pack()
+        _, root = open_connection(database)
+        for name in "first", "second":
+            assert read_blob(root[name]["file"]) == name.encode() + CONTENT
+
+
+@pytest.mark.parametrize("has_load_blob", [False, True])
+def test_copy_without_the_wrapper_accepts_a_source_without_blobs(
+    deployment, tmp_path, has_load_blob
+):
+    raw_source = FileStorage(str(tmp_path / "Data.fs"))
+    with (
+        closing(ZODB.DB(HexStorage(raw_source))),
+        closing(TidemarkStorage(deployment.socket_path, timeout=120)) as storage,
+    ):
+        storage.copyTransactionsFrom(
+            raw_source if has_load_blob else SimpleNamespace(iterator=raw_source.iterator)
+        )
+        assert load_current(storage, z64) == load_current(raw_source, z64)

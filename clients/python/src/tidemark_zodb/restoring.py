@@ -9,7 +9,7 @@ from typing import Any
 from ZODB.blob import is_blob_record
 from ZODB.Connection import TransactionMetaData
 from ZODB.interfaces import IStorageIteration
-from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError
+from ZODB.POSException import POSKeyError, StorageError, StorageTransactionError, Unsupported
 from ZODB.utils import oid_repr, p64, readable_tid_repr, u64, z64
 
 from tidemark_zodb.agent import MAX_CLAIMED_OID, Write
@@ -20,7 +20,13 @@ from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.metadata import CommitDetails, encode_copied_details, encode_stored_details
 from tidemark_zodb.oids import BLOB_OID_DISTANCE, MOVED_BLOB_OID_DISTANCE
 from tidemark_zodb.pool import ConnectionPool, Endpoint
-from tidemark_zodb.records import IDENTITY, RecordTransform, find_references, find_weak_references
+from tidemark_zodb.records import (
+    IDENTITY,
+    RecordTransform,
+    find_references,
+    find_weak_references,
+    starts_like_pickle,
+)
 from tidemark_zodb.revisions import RevisionReader
 from tidemark_zodb.scans import PinnedSnapshot, prefetch_objects
 from tidemark_zodb.serials import MAX_TID
@@ -292,11 +298,14 @@ def copy_transactions(
             for record in transaction:
                 blob_path = None
                 oids_without_file.discard(record.oid)
-                if record.data and is_blob_record(transform.untransform(record.data)):
+                pickles = transform.untransform(record.data) if record.data else b""
+                if is_blob_record(pickles):
                     try:
                         blob_path = source.loadBlob(record.oid, record.tid)
                     except POSKeyError:  # A pack may have removed the file of a replaced revision.
                         oids_without_file.add(record.oid)
+                elif pickles and not starts_like_pickle(pickles):
+                    blob_path = _find_blob_path(source, record.oid, record.tid)
                 commit.add_store(record.oid, Store(z64, record.data, blob_path=blob_path))
             commit_stores(commit, builder, CommitDetails())
             previous_serial = transaction.tid
@@ -307,6 +316,17 @@ def copy_transactions(
             " the copy, continue incrementally; otherwise check its blob directory"
         )
     return previous_serial
+
+
+def _find_blob_path(source: IStorageIteration, oid: bytes, serial: bytes) -> str | None:
+    """Only a file in ``source`` shows that a compressed or encrypted record is a blob's."""
+    try:
+        blob_path: str = source.loadBlob(oid, serial)
+    except POSKeyError:
+        return None
+    except (AttributeError, TypeError, Unsupported):
+        return None  # MappingStorage, and FileStorage and ZEO without a blob directory.
+    return blob_path
 
 
 def prepare_copy_loop(pool: ConnectionPool) -> None:
