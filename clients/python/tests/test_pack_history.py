@@ -1,12 +1,13 @@
 """A pack does not continue into a restored cluster, for which its checks do not hold (bug 1451)."""
 
+import json
 from contextlib import closing
 from unittest import mock
 
 import pytest
-from helpers import open_connection, open_database
+from helpers import open_connection, open_database, wait_until
 from persistent.mapping import PersistentMapping
-from ZODB.POSException import StorageError
+from ZODB.POSException import POSKeyError, StorageError
 from ZODB.serialize import referencesf
 from ZODB.utils import load_current
 
@@ -46,3 +47,37 @@ def test_restore_ends_a_pack(create_deployment, step, call_count, restarts_agent
     with closing(TidemarkStorage(deployment.socket_path)) as storage:
         storage.pack(None, referencesf)
         assert load_current(storage, page._p_oid)[0]
+
+
+def test_pack_restarts_after_its_snapshot_has_expired(create_deployment):
+    def expire_snapshot_and_correct(*arguments):
+        if patched_step.call_count == 1:
+            snapshot_tid = get_server_status()["lastTid"]
+            with database.transaction() as connection:
+                connection.root()["later"] = True
+            deployment.kill_agent()
+            wait_until(lambda: get_server_status()["horizonTid"] > snapshot_tid)
+            deployment.clear_agent_cache()
+        commit_corrections(*arguments)
+
+    def get_server_status():
+        output = deployment.run("status", "--servers", deployment.servers, "--format", "json")
+        return json.loads(output)["servers"][0]["status"]
+
+    deployment = create_deployment(settings=["history.retention=1s", "history.pin_grace=2s"])
+    commit_corrections = packing._commit_corrections
+    with open_database(deployment, timeout=120, pack_gc=True) as database:
+        manager, root = open_connection(database)
+        with manager:
+            root.update(page=PersistentMapping(), garbage=PersistentMapping())
+        page_oid, garbage_oid = root["page"]._p_oid, root["garbage"]._p_oid
+        with manager:
+            del root["garbage"]
+        with mock.patch.object(
+            packing, "_commit_corrections", side_effect=expire_snapshot_and_correct
+        ) as patched_step:
+            database.storage.pack(None, referencesf)
+        assert patched_step.call_count >= 2
+        assert load_current(database.storage, page_oid)[0]
+        with pytest.raises(POSKeyError):
+            load_current(database.storage, garbage_oid)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from operator import methodcaller
 from typing import NamedTuple
 
-from ZODB.POSException import ConflictError, StorageError
+from ZODB.POSException import ConflictError, ReadConflictError, StorageError
 from ZODB.utils import oid_repr, z64
 
 from tidemark_zodb.agent import MAX_OID, Write
@@ -31,6 +31,7 @@ from tidemark_zodb.scans import PinnedSnapshot
 from tidemark_zodb.serials import to_serial
 from tidemark_zodb.state import DatabaseState
 
+_MAX_SNAPSHOTS = 10
 _MAX_VERIFICATIONS = 10
 _MAX_CACHED_COMMITS = 256
 
@@ -60,8 +61,15 @@ def pack_database(
     ``gc`` None collects unless the database may have been mounted, or a copy may continue. Without
     a collection it deletes only the blobs that no record refers to.
     """
-    with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
-        _pack_history(snapshot, pack_seconds, find_references, gc)
+    for remaining_count in reversed(range(_MAX_SNAPSHOTS)):
+        try:
+            with contextlib.closing(PinnedSnapshot(endpoint)) as snapshot:
+                _pack_history(snapshot, pack_seconds, find_references, gc)
+            return
+        except ReadConflictError:
+            # An expired snapshot cannot prove that its history continues, so all checks restart.
+            if remaining_count == 0:
+                raise
 
 
 def _pack_history(
@@ -132,8 +140,8 @@ def _verify_references(
             snapshot.move_to_latest()
             _commit_corrections(pool, _iterate_corrections(snapshot, find_references))
             break
-        except ConflictError:
-            if remaining_count == 0:
+        except ConflictError as error:
+            if remaining_count == 0 or isinstance(error, ReadConflictError):
                 raise
 
     def record_verification(state: DatabaseState) -> DatabaseState:
