@@ -215,3 +215,36 @@ def test_agent_does_not_repeat_a_vote_while_a_later_one_is_held(
 
     assert get_counts([first, second]) == [1, 1]
     assert {str(cluster_id) for cluster_id in cluster_ids} == {second.storage.sortKey()[-36:]}
+
+
+@pytest.mark.parametrize("is_later_vote_lost", [False, True])
+def test_slow_repetition_renews_only_lost_votes_of_later_databases(
+    deployments_with_logged_votes, monkeypatch, is_later_vote_lost
+):
+    """An outcome query restarts the timeout of a lost vote's locks, but ends a held vote."""
+
+    def restart_agents():
+        for deployment in deployments[: 2 if is_later_vote_lost else 1]:
+            deployment.restart_agent()
+
+    def record_query(connection, commit_id):
+        tid = resolve_commit(connection, commit_id)
+        queried_ids.append(commit_id)
+        return tid
+
+    def delay_repetition(connection, details, writes, checks, snapshot, options, *_):
+        if options.is_repetition and len(voted_ids) == 2:
+            wait_until(lambda: queried_ids.count(voted_ids[0]) >= 3)
+            wait_until(lambda: not is_later_vote_lost or queried_ids.count(voted_ids[1]) >= 2)
+            assert is_later_vote_lost or voted_ids[1] not in queried_ids
+        voted_ids.append(vote(connection, details, writes, checks, snapshot, options))
+        return voted_ids[-1]
+
+    databases, deployments = map(list, zip(*deployments_with_logged_votes.items(), strict=True))
+    vote, resolve_commit = AgentConnection.vote, AgentConnection.resolve_commit
+    voted_ids, queried_ids = [], []
+    monkeypatch.setattr(AgentConnection, "vote", delay_repetition)
+    monkeypatch.setattr(AgentConnection, "resolve_commit", record_query)
+    increment_counts(databases, Resource("0", on_finish=restart_agents))
+    assert len(voted_ids) >= 3
+    assert get_counts(databases) == [1, 1]

@@ -102,3 +102,40 @@ def test_slow_repetition_renews_the_locks_of_the_lost_vote(deployment, monkeypat
         wait_until(lambda: "tidemark-lock-renewal" not in list_thread_names())
         assert set(queried_ids) == {voted_ids[0]}
         assert root["order"] == "paid"
+
+
+@pytest.mark.parametrize("interrupted_step", ["other_resource", "outcome_query", "repetition"])
+def test_abort_releases_the_locks_of_a_lost_vote(deployment, monkeypatch, interrupted_step):
+    """The test renews any remaining locks, so they would outlast the next vote's wait of 10 s."""
+
+    def lose_vote():
+        deployment.restart_agent()
+        if interrupted_step == "other_resource":
+            raise KeyboardInterrupt
+        method_name = "vote" if interrupted_step == "repetition" else "resolve_commit"
+        method = getattr(AgentConnection, method_name)
+
+        def interrupt_once(*_):
+            setattr(AgentConnection, method_name, method)
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr(AgentConnection, method_name, interrupt_once)
+
+    def record_vote(*arguments):
+        voted_ids.append(vote(*arguments))
+        return voted_ids[-1]
+
+    wait_until(lambda: get_format_level(deployment) >= 4)
+    vote, voted_ids = AgentConnection.vote, []
+    with open_database(deployment, timeout=120) as database:
+        monkeypatch.setattr(AgentConnection, "vote", record_vote)
+        manager, root = open_connection(database)
+        root["order"] = "paid"
+        manager.get().join(Resource(on_finish=lose_vote))
+        with pytest.raises(KeyboardInterrupt):
+            manager.commit()
+        manager.abort()
+        assert database.storage.resolve_commit(voted_ids[0]) is None
+        with manager:
+            assert "order" not in root
+            root["order"] = "cancelled"

@@ -25,7 +25,7 @@ from tidemark_zodb.agent import (
 from tidemark_zodb.callers import find_caller
 from tidemark_zodb.conflicts import Store, WriteBuilder
 from tidemark_zodb.errors import CommitOutcomeUnknownError, FinishFailedError, UnavailableError
-from tidemark_zodb.lock_renewal import renew_logged_locks
+from tidemark_zodb.lock_renewal import release_logged_locks, renew_logged_locks
 from tidemark_zodb.metadata import STATE_LABEL, CommitDetails, encode_stored_details
 from tidemark_zodb.oids import BLOB_OID_DISTANCE, skip_chosen_oids
 from tidemark_zodb.pool import ConnectionPool
@@ -247,17 +247,17 @@ class PendingCommit:
 
     def close(self) -> None:
         """Abort an unfinished vote. It is idempotent, so it can be repeated after an exception."""
+        connection = self._connection
         self._abort_vote()
-        if (
-            self._is_finishing
-            and self._commit_id
-            and self.writes
-            and self.process_id == os.getpid()
-        ):
+        is_abort_lost = self._has_voted and connection is not None and connection.is_broken
+        if (self._is_finishing or is_abort_lost) and self.process_id == os.getpid():
             # An interrupted finish may be in flight. It must not take effect after the next
             # snapshot, from which the application learns whether it was saved.
+            may_be_saved = self._is_finishing and self._commit_id and self.writes
             with contextlib.suppress(CommitOutcomeUnknownError):
-                resolve_commit(self._pool, self._commit_id)
+                is_saved = may_be_saved and resolve_commit(self._pool, self._commit_id)
+                if not is_saved and self._resources and self._resources.logged_locks_id:
+                    release_logged_locks(self._pool.endpoint, self._resources.logged_locks_id)
             self._is_finishing = False
         self.delete_temporary_files()
 
@@ -292,12 +292,9 @@ class PendingCommit:
     def _repeat_vote(self) -> None:
         """Another vote may hold its locks for longer than the agent waits for them."""
         deadline = time.monotonic() + _MAX_VOTE_SECONDS
-        assert self._resources is not None
-        with (
-            renew_logged_locks(self._pool.endpoint, self._commit_id, deadline)
-            if self._resources.logged_locks_id
-            else contextlib.nullcontext()
-        ):
+        with contextlib.ExitStack() as renewals:
+            for commit in self, *self._list_later_commits():
+                renewals.enter_context(commit._renew_logged_locks(deadline))
             while True:
                 try:
                     self._vote_until_granted()
@@ -305,6 +302,13 @@ class PendingCommit:
                 except UnavailableError:
                     if time.monotonic() >= deadline or not self._is_cluster_available():
                         raise
+
+    def _renew_logged_locks(self, deadline: float) -> contextlib.AbstractContextManager[None]:
+        """While the commit has its connection, only a new agent shows that its vote is lost."""
+        if not (self._resources and self._resources.logged_locks_id and self._commit_id):
+            return contextlib.nullcontext()
+        holder_agent_id = self._connection.agent_id if self._connection else None
+        return renew_logged_locks(self._pool.endpoint, self._commit_id, deadline, holder_agent_id)
 
     def _is_cluster_available(self) -> bool:
         with contextlib.suppress(UnavailableError):
