@@ -57,10 +57,13 @@ A repetition can take longer than the 15 s although its worker is back: it [wait
 
 A thread of the worker sends the query once a second during a repetition, since the caller's own thread is blocked. A repetition of under a second sends none. Each
 query takes one round through the cluster. The locks end 15 s after the last one, and 60 s after the loss at the latest, like a granted vote. Other commits are unchanged.
+Further threads renew the locks in [later databases](bugs/bug-1491-repetition-lets-later-locks-expire.md), and an abort
+[releases them](bugs/bug-1493-abort-leaves-logged-locks.md).
 
 ## What remains
 
 - The locks are lost if the worker is [not back within 15 s](bugs/bug-1380-lost-vote-outlasts-its-locks.md), or its repetition ends over 60 s after the loss.
+- The agent's own repetition [renews nothing](bugs/bug-1490-agent-repetition-renews-no-locks.md).
 - If a repetition is itself lost after it has taken over the locks, but before its reply, the worker does not know its commit ID and cannot renew them.
 - A vote of [over 16,384 contended locks](bugs/bug-1381-large-vote-is-not-logged.md) is not logged, nor one beyond 65,536 in all.
 - Java's `vote()` is not logged. Its client repeats a lost vote at once, but a competitor can be faster.
