@@ -13,6 +13,7 @@ earlier form.
 | `DivergedMemberTest` | It writes until the log has passed the diverged server's | As strict. No assertion changed, and the set-up now always reaches the store copy that it tests |
 | `checkStructure` | It accepts any node size for a root that stores none | Right: such a root accepts writes of any size. A stored size is still enforced |
 | The simulation's undo | It accepts an expired snapshot | Narrow enough: only for an undo, in runs that may fill a majority's disks, and beyond the documented 10 s |
+| The simulation's heap refusal (bug 1271) | It accepted a need of 120 to 149 KiB at a limit of 128 KiB | Looser than needed: a refusal below the limit is wrong, so the range now starts at 128 KiB. The oracle still checks that the commit is not saved, and each client must still save one after the faults. It does not recompute the charge, so an overestimate that stays below 150 KiB would pass. `SimulationTest` and seed 13611 pass |
 
 The system property with which tests shortened the wait of `member recover` is gone, since an operator could have set it. Tests use a package-private constructor.
 
@@ -25,6 +26,7 @@ Each test had failed once on a starved host, and its output was not kept. We pin
 | `ClusterCommandTest.removedServerDoesNotDegradeTheCluster` | Two, with three loops on one | 20 of 20 passed |
 | The same | One, with six loops | 5 of 5 passed, in about 40 s each |
 | `CommitShapesTest` | One, with three loops; with five | Both passed, in 361 s and 528 s |
+| The first, with a random server paused for 3.5 s in every 4.5 s | Five, shared | 8 of 8 passed |
 
 So a steady shortage of CPU time is not enough, and the causes remain unknown. Two leads: `member remove` refuses if a voter that stays does not serve for 3 s, and
 the test does not repeat it; the test now prints that error. And the starved server of `CommitShapesTest` repeatedly could not confirm that it was current, so a longer
