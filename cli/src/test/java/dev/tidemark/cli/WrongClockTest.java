@@ -12,6 +12,7 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.state.FormatLevels;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
@@ -148,6 +149,20 @@ class WrongClockTest {
 
     assertThat(findTidAt(correctTimesByTid.firstEntry().getValue())).hasValue(tids.getFirst());
     assertThat(findTidAt(time.plus(CLOCK_ERROR.multipliedBy(3)))).hasValue(tids.getLast());
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1510, message = "findTidAt at", race = true)
+  void timeOfARunWithASlowClockIsRightOrRefusedAfterACollection() {
+    saveCommits(1);
+    changeClock(ClockChange.RESTART, CLOCK_ERROR.negated());
+    saveCommits(2);
+    Instant time = correctTimesByTid.lowerEntry(tids.getLast()).getValue();
+    assertThat(runCommand("gc", "--keep=0s").exitCode()).isZero();
+    changeClock(ClockChange.RESTART, Duration.ZERO);
+    saveCommits(1);
+
+    findTidAt(time).ifPresent(tid -> assertSnapshot("findTidAt", time, tid));
   }
 
   /** Saves more than a page of commits with a fast clock, and returns a later commit's time. */

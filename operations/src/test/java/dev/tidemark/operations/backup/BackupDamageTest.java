@@ -17,6 +17,7 @@ import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.storage.ObjectStore;
+import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -247,6 +248,24 @@ class BackupDamageTest {
     fixture.runRestore("--to=" + lostTid).assertFailure(ExitCode.USAGE, "the backup covers");
     fixture.assertRestores(repairedTid);
     fixture.assertRestores(lastTid);
+  }
+
+  @Test
+  @ExpectedFailure(bug = 1511, message = "the backup covers")
+  void restoreUsesALaterBaseWithALongerHistory() throws Exception {
+    long earlyTid = fixture.storeText("before both bases");
+    createTwoBases();
+    try (Repository repository = TestBackups.openRepository(backup);
+        ManifestWriter writer = new ManifestWriter(repository)) {
+      List<Base> bases = new ArrayList<>(writer.getManifest().bases());
+      assertThat(bases.getLast().firstTid()).isLessThanOrEqualTo(earlyTid);
+      // The repair of a header gives a base such a firstTid.
+      Base oldest = bases.getFirst();
+      bases.set(0, new Base(earlyTid + 1, oldest.lastTid(), oldest.timeMicros(), oldest.files()));
+      writer.updateManifest(manifest -> manifest.withBases(bases, manifest.pendingFiles()));
+    }
+
+    fixture.assertRestores(earlyTid);
   }
 
   /** Returns the TID of {@code text} after the store has deleted the damaged segment. */
