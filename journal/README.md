@@ -177,4 +177,5 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [A first build failed on a missing `.part` file](parallel-maven-downloads.md)
 - [Contradictions in the manual, and promises that it had dropped](manual-contradictions.md)
 - [The generic tests, on release 0.4](generic-tests.md)
+- [A search for intermittent tests before release 0.5](intermittent-tests-0.5.md)
 - [Review of the checks that were changed after they had failed](changed-checks.md)

@@ -10,6 +10,6 @@
 - **Rejected:** Refusing a vote that cannot be logged. Commits of up to a million objects are promised, also beside another resource.
 - **Cost:** Up to two lookups in the store's index for each lock of such a vote, on the commit scheduler; not timed. A vote of over 262,144 locks is therefore
   not filtered, and not logged.
-- **Result:** The tester's case fails on 34ca6f08. It now saves the commit after 30 s in all, and after 37 s with three servers and a competitor that retries (one run each).
+- **Result:** The original case fails on 34ca6f08. It now saves the commit after 30 s in all, and after 37 s with three servers and a competitor that retries (one run each).
 - **Tests:** `LoggedVoteTest.voteAboveTheLimitLogsItsContendedLocks`, and those of [bug 1340](bug-1340-waiting-competitor-blocks-a-repeated-vote.md).
   `onlyAVoteWithinTheLimitIsLogged` now updates its objects instead of creating them.

@@ -7,4 +7,4 @@
 - **Rejected:** Restarting it whenever bytes move. A link that breaks during every transfer would keep the upload running for ever.
 - **Cost:** In a lasting outage, an upload fails one attempt later: by calculation after about 40 s instead of 30 s, with the default timeouts.
 - **Limit:** A part is not repeated again if a second outage interrupts it more than `retryTimeout` after its first failure.
-- **Test:** `ChunkUploaderTest`. In the tester's script, 8 of 8 uploads now succeed.
+- **Test:** `ChunkUploaderTest`. In the original script, 8 of 8 uploads now succeed.

@@ -12,7 +12,7 @@
 `experiments/worker-repetition/changes.patch` applies to the commit that added it. A vote with logged locks, at least 1 MiB of records and no blob ends with
 `FINISH_IF_HELD`, so the worker repeats it and renews the locks. One run each:
 
-| Tester's case | Product | Prototype |
+| Original case | Product | Prototype |
 |---|---|---|
 | Failover | Fails | Saved 41 s after the fault |
 | Restart of the only server | Fails | Saved 45 s after the fault |

@@ -7,4 +7,4 @@
 - **Fix:** It also starts a renewal for each later vote. An outcome query would end a vote that is still held, so the thread opens a connection each second, and
   sends the query only if the greeting names another agent than the one that holds the vote. After a failover, an agent that stayed up repeats the vote itself.
 - **Rejected:** Polling the vote's socket for its end. The committing thread may use or close that socket meanwhile, and gevent binds it to one thread.
-- **Test:** `test_slow_repetition_renews_only_lost_votes_of_later_databases`. The tester's case now saves both parts, 28 s after the fault (one run).
+- **Test:** `test_slow_repetition_renews_only_lost_votes_of_later_databases`. The original case now saves both parts, 28 s after the fault (one run).

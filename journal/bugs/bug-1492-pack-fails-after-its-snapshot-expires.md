@@ -6,4 +6,4 @@
 - **Fix:** After `ReadConflictError` the whole pack starts again with a new snapshot, up to 10 times. It keeps no result of an earlier check, so it is as safe as a
   new call. A restore raises `UnavailableError`, which still ends the pack.
 - **Rejected:** Ignoring the error in `move_to_latest`. The pack would keep its checks, and rely on the agent to recognize a rollback below the retained history.
-- **Test:** `test_pack_restarts_after_its_snapshot_has_expired`. The tester's case now passes.
+- **Test:** `test_pack_restarts_after_its_snapshot_has_expired`. The original case now passes.

@@ -9,4 +9,4 @@
 - **Cost:** One `loadBlob` for each such record, which is a round trip for a ZEO source. Not timed.
 - **Remains:** A file that the source lacks goes unnoticed, since nothing else marks the record as a blob's. ZODB's own loop still omits these blobs, for every destination.
 - **Tests:** `test_copy_without_the_wrapper_includes_blobs`, and `test_copy_without_the_wrapper_accepts_a_source_without_blobs` for the copies that worked before.
-  The tester's case now passes.
+  The original case now passes.
