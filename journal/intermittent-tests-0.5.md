@@ -24,3 +24,16 @@ and tried three ways to find such tests. The product is unchanged.
 
 No run failed from either. `FreePorts.findRangeWithPeerPorts` now reserves only the two short ranges, and the poll found no unreserved listener afterwards,
 except the fixed ports of the format fixtures, which a lock file guards.
+
+## `SlowTransfersTest` tolerates less than a second of stall
+
+Its timeouts are 4 s, but its cases with 32 callers fail after much shorter pauses, also with the fix of bug 1450. Where the rest of the 4 s goes was not found.
+
+| Pause of its JVM, every 12 s | Failed runs |
+|---|---|
+| 1 ms | 0 of 3 |
+| 0.5 s | 1 of 3 |
+| 1 s | 4 of 5 |
+| 1.5 to 3 s | 8 of 8 |
+
+The test is unchanged, and `bin/test` now runs it alone after the other checks, which adds about a minute. That removes the contention of other checks, but not a pause of the whole host.

@@ -40,14 +40,17 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A timeout measures silence. Each kind of transfer completes over a link that makes it last ten
  * timeouts, and fails once either direction stops, also while invalidations keep arriving. The
- * cases mostly wait, so they all run at once.
+ * cases mostly wait, so they all run at once. A pause of this JVM for a second can fail some, so
+ * {@code bin/test} runs this class after the other checks.
  */
+@Tag("exclusive")
 class SlowTransfersTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final Duration TRANSFER_DURATION = TIMEOUT.multipliedBy(10);
