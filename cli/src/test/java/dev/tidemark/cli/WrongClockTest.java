@@ -12,7 +12,6 @@ import dev.tidemark.protocol.Tids;
 import dev.tidemark.server.admin.CommitListing;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.server.state.FormatLevels;
-import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testkit.EmbeddedServer;
 import dev.tidemark.transport.control.ControlClient;
 import java.time.Duration;
@@ -152,7 +151,6 @@ class WrongClockTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 1510, message = "findTidAt at", race = true)
   void timeOfARunWithASlowClockIsRightOrRefusedAfterACollection() {
     saveCommits(1);
     changeClock(ClockChange.RESTART, CLOCK_ERROR.negated());

@@ -6,14 +6,18 @@ import dev.tidemark.client.AmbiguousTimeException;
 import dev.tidemark.client.SnapshotTooOldException;
 import dev.tidemark.protocol.BackwardStep;
 import dev.tidemark.protocol.CommitFilter;
+import dev.tidemark.protocol.CommitRecord;
 import dev.tidemark.protocol.CommitTime;
 import dev.tidemark.protocol.LoggedCommit;
 import dev.tidemark.protocol.Message.CommitList;
+import dev.tidemark.protocol.Message.StoreAccessPolicy;
 import dev.tidemark.protocol.Tids;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +63,8 @@ final class TimeSearch {
       throw createRefusal(lastBefore);
     }
     if (lastBefore != null) {
-      checkClientTime(lastBefore);
+      checkClientTime(
+          List.of(lastBefore), () -> reader.streamBackward(lastBefore.getTid(), CommitFilter.ALL));
     }
     for (LoggedCommit commit : fetchCommits(timeTid, resultTid, MAX_CHECKED_COUNT)) {
       if (isCertainlyAfter(getTime(commit))) {
@@ -80,6 +85,28 @@ final class TimeSearch {
           "ends the commits up to %s, and later ones are dated from %s"
               .formatted(Tids.toInstant(step.fromMicros()), Tids.toInstant(step.toMicros())));
     }
+  }
+
+  /** Checks the nearest commit of a client, since the server's own ones have no client's time. */
+  private void checkClientTime(
+      List<LoggedCommit> nearestCommits, Supplier<Stream<LoggedCommit>> fartherCommits) {
+    try {
+      nearestCommits.stream()
+          .filter(TimeSearch::isFromClient)
+          .findFirst()
+          .or(() -> fartherCommits.get().filter(TimeSearch::isFromClient).findFirst())
+          .ifPresent(this::checkClientTime);
+    } catch (SnapshotTooOldException _) {
+      // No retained commit on that side has a client's time.
+    }
+  }
+
+  /** A commit of release 0.1 counts, because it has no record that could tell. */
+  private static boolean isFromClient(LoggedCommit commit) {
+    CommitRecord record = commit.record();
+    return record.getClientMicros() != 0
+        || record.getTime() == null
+        || !(record.getClientName().isEmpty() || record.getLabel().equals(StoreAccessPolicy.LABEL));
   }
 
   /**
@@ -104,10 +131,11 @@ final class TimeSearch {
     if (!commits.isEmpty() && !isCertainlyAfter(getTime(commits.getFirst()))) {
       throw createRefusal(commits.getFirst());
     }
-    commits.stream()
-        .filter(commit -> commit.record().getClientMicros() != 0)
-        .findFirst()
-        .ifPresent(this::checkClientTime);
+    if (!commits.isEmpty()) {
+      checkClientTime(
+          commits,
+          () -> reader.streamForward(commits.getLast().getTid(), lastTid, CommitFilter.ALL));
+    }
     LoggedCommit disputed = null;
     for (LoggedCommit commit : commits) {
       CommitTime commitTime = getTime(commit);
