@@ -125,7 +125,7 @@ public final class BackupCommand implements Callable<Integer> {
     String lastTime =
         cluster.callAnyServer(server -> CommitListing.fetchTime(server, lastTid)).orElse(null);
     output.printResult(
-        new Result(base.firstTid(), lastTid, lastTime, gaps),
+        new Result(manifest.findEarliestHistoryBase().firstTid(), lastTid, lastTime, gaps),
         () ->
             "Backed up through TID %s (%s)."
                 .formatted(lastTid, Objects.requireNonNullElse(lastTime, "time unknown")));

@@ -154,6 +154,20 @@ public record BackupManifest(
   }
 
   /**
+   * Returns the oldest base with the lowest {@code firstTid}, among those that the increments have
+   * reached. A repair or a store copy can have shortened the history of the oldest base.
+   */
+  Base findEarliestHistoryBase() {
+    Base earliest = getOldestBase();
+    for (Base base : bases) {
+      if (base.firstTid() < earliest.firstTid() && base.lastTid() <= position.tid()) {
+        earliest = base;
+      }
+    }
+    return earliest;
+  }
+
+  /**
    * Returns the bases from which {@code targetTid} can be restored: first those that need a replay,
    * the shortest first, and then those whose history has it.
    */

@@ -91,7 +91,7 @@ public final class MergeCommand implements Callable<Integer> {
           Retention.deleteExpiredFiles(writer, retention, Instant.now(), startTid, verifiedBases);
         }
         output.printResult(
-            new Result(writer.getManifest().getOldestBase().firstTid(), lastTid),
+            new Result(writer.getManifest().findEarliestHistoryBase().firstTid(), lastTid),
             () -> "The newest base holds every commit through TID %s.".formatted(lastTid));
       }
     }

@@ -127,9 +127,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (target == null) {
       return manifest.position().tid();
     }
-    try (RestoreTarget finder = new RestoreTarget(repository, manifest)) {
-      return finder.findTid(target.strip());
-    }
+    return RestoreTarget.resolveTid(repository, manifest, target.strip());
   }
 
   /** Returns where an interrupted run has moved {@code path}, or otherwise {@code path}. */

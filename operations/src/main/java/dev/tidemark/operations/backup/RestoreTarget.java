@@ -35,8 +35,8 @@ final class RestoreTarget implements AutoCloseable {
   /** The last commit that has no time but its TID. */
   private long lastVersion1Tid;
 
-  RestoreTarget(Repository repository, BackupManifest manifest) throws IOException {
-    Base base = manifest.getOldestBase();
+  private RestoreTarget(Repository repository, BackupManifest manifest, Base base)
+      throws IOException {
     this.repository = repository;
     this.manifest = manifest;
     firstTid = base.firstTid();
@@ -47,12 +47,36 @@ final class RestoreTarget implements AutoCloseable {
     baseChanges = new BaseChangeLog(repository, base);
   }
 
+  /**
+   * The oldest base and the increments decide every target from that base's {@code firstTid} on. A
+   * later base decides only earlier targets, since its change log may be trimmed or damaged.
+   */
+  static long resolveTid(Repository repository, BackupManifest manifest, String text)
+      throws IOException {
+    Base oldestBase = manifest.getOldestBase();
+    try (RestoreTarget target = new RestoreTarget(repository, manifest, oldestBase)) {
+      return target.findTid(text);
+    } catch (CommandException refusal) {
+      Base laterBase = manifest.findEarliestHistoryBase();
+      if (refusal.getExitCode() != ExitCode.USAGE || laterBase.equals(oldestBase)) {
+        throw refusal;
+      }
+      try (RestoreTarget target = new RestoreTarget(repository, manifest, laterBase)) {
+        long tid = target.findTid(text);
+        if (tid >= oldestBase.firstTid()) {
+          throw refusal;
+        }
+        return tid;
+      }
+    }
+  }
+
   @Override
   public void close() {
     baseChanges.close();
   }
 
-  long findTid(String text) throws IOException {
+  private long findTid(String text) throws IOException {
     if (text.matches("\\d{1,18}")) {
       long tid = Long.parseLong(text);
       checkTid(tid);

@@ -67,7 +67,7 @@ final class StateRestorer {
   private boolean hasDamagedIncrement;
 
   StateRestorer(Repository repository, BackupManifest manifest, long targetTid) {
-    long firstTid = manifest.getOldestBase().firstTid();
+    long firstTid = manifest.findEarliestHistoryBase().firstTid();
     if (targetTid < firstTid || targetTid > manifest.position().tid()) {
       throw new CommandException(
           ExitCode.USAGE,

@@ -17,7 +17,6 @@ import dev.tidemark.operations.repository.Repository;
 import dev.tidemark.protocol.Version;
 import dev.tidemark.server.command.ExitCode;
 import dev.tidemark.storage.ObjectStore;
-import dev.tidemark.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -251,10 +250,9 @@ class BackupDamageTest {
   }
 
   @Test
-  @ExpectedFailure(bug = 1511, message = "the backup covers")
   void restoreUsesALaterBaseWithALongerHistory() throws Exception {
     long earlyTid = fixture.storeText("before both bases");
-    createTwoBases();
+    long lastTid = createTwoBases();
     try (Repository repository = TestBackups.openRepository(backup);
         ManifestWriter writer = new ManifestWriter(repository)) {
       List<Base> bases = new ArrayList<>(writer.getManifest().bases());
@@ -266,6 +264,7 @@ class BackupDamageTest {
     }
 
     fixture.assertRestores(earlyTid);
+    fixture.assertRestores(lastTid);
   }
 
   /** Returns the TID of {@code text} after the store has deleted the damaged segment. */
