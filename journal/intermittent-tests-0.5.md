@@ -1,7 +1,7 @@
 # A search for intermittent tests before release 0.5
 
 **Problem.** CI had refused a build for a test that passed three times here. A model ran the suites on a host with a load average of 70 to 190,
-and tried three ways to find such tests. The product is unchanged.
+and tried three ways to find such tests. The only change of the product that followed is the fix of bug 1452.
 
 | Method | Runs | Found |
 |---|---|---|
@@ -25,9 +25,10 @@ and tried three ways to find such tests. The product is unchanged.
 No run failed from either. `FreePorts.findRangeWithPeerPorts` now reserves only the two short ranges, and the poll found no unreserved listener afterwards,
 except the fixed ports of the format fixtures, which a lock file guards.
 
-## `SlowTransfersTest` tolerates less than a second of stall
+## `SlowTransfersTest` tolerated less than a second of stall
 
-Its timeouts are 4 s, but its cases with 32 callers fail after much shorter pauses, also with the fix of bug 1450. Where the rest of the 4 s goes was not found.
+Its timeouts are 4 s, but its cases with 32 callers failed after much shorter pauses, also with the fix of bug 1450. The cause was
+[bug 1452](bugs/bug-1452-transfers-that-take-turns.md): a request saw progress only at its own turn, every 2.5 s. These runs precede its fix:
 
 | Pause of its JVM, every 12 s | Failed runs |
 |---|---|
@@ -36,4 +37,4 @@ Its timeouts are 4 s, but its cases with 32 callers fail after much shorter paus
 | 1 s | 4 of 5 |
 | 1.5 to 3 s | 8 of 8 |
 
-The test is unchanged, and `bin/test` now runs it alone after the other checks, which adds about a minute. That removes the contention of other checks, but not a pause of the whole host.
+With the fix, three runs with pauses of 1.2 or 1.4 s passed, and one of two with 2 s. The test is unchanged, and `bin/test` runs it alone after the other checks, which adds about a minute. That removes the contention of other checks, but not a pause of the whole host.

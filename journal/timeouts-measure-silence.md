@@ -9,12 +9,14 @@ Fixed timeouts ended work that made progress (bugs [824](bugs/bug-824-backup-on-
 ## Rule
 
 A timeout starts again when bytes of the awaited request move, or bytes of an earlier request for which it waits. Earlier requests are
-finite, so every call ends. Invalidations are no progress, and a later request is only if it may have overtaken the awaited one.
+finite, so every call ends. Invalidations are no progress, and a later request is only if it may have overtaken the awaited one, or takes
+turns with it (bug [1452](bugs/bug-1452-transfers-that-take-turns.md)).
 
 | Waiter | Its progress |
 |---|---|
-| A read (`ReadOperation`) and a control request (`ControlClient`) | A part of its own or an earlier reply, or a chunk of a long reply that was requested within its first timeout |
-| A commit, vote or reservation (`LockWaits`) | Its unsent bytes, with those before them, have fallen. Credit bounds what leaves without arriving |
+| A read (`ReadOperation`) | A part of its own or an earlier reply, or a chunk of a long reply that was requested within its first timeout |
+| A control request (`ControlClient`) | A part of its own or an earlier reply, or a chunk or `Loaded` part of a reply that was requested before a timeout had passed since its own start or last part |
+| A commit, vote or reservation (`LockWaits`) | Its unsent bytes, with those before them, have fallen, or a later transfer has sent a chunk while it awaited its turn. Credit bounds what leaves without arriving |
 | A connection (`Heartbeat`) | A pong, or an answer of the server's transport |
 
 Two limits by size remain on purpose. `RemoteRepairSource` gives up on a peer below 512 KiB/s, because loads wait for the repair and another
@@ -45,5 +47,5 @@ With only the fix of 824, the other 14 failed. The test has no store copy, repai
 
 ## Cost
 
-A commit allocates one more field, and looks its request up in the send queue, which is usually empty. A control request updates the later
-requests of its connection for each chunk. A healthy client sends nothing more.
+A commit allocates one more field, and looks its request up in the send queue, which is usually empty. A control request updates the open
+requests of its connection for each chunk and `Loaded` part. A healthy client sends nothing more.

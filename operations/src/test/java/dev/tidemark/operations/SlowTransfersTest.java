@@ -47,8 +47,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * A timeout measures silence. Each kind of transfer completes over a link that makes it last ten
  * timeouts, and fails once either direction stops, also while invalidations keep arriving. The
- * cases mostly wait, so they all run at once. A pause of this JVM for a second can fail some, so
- * {@code bin/test} runs this class after the other checks.
+ * cases mostly wait, so they all run at once. A pause of this JVM for 2 s can fail some, so {@code
+ * bin/test} runs this class after the other checks.
  */
 @Tag("exclusive")
 class SlowTransfersTest {

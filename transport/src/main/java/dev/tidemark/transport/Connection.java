@@ -93,7 +93,8 @@ public interface Connection {
 
   /**
    * Returns the unsent bytes of the bulk message with {@code requestId} and of those queued before
-   * it, or 0 if it has been sent. While this falls, the message makes progress.
+   * it, or 0 if it has been sent. Each transfer whose turn it awaits adds one byte. While this
+   * falls, the message makes progress.
    */
   default long getUnsentBytesThrough(long requestId) {
     return 0;

@@ -31,7 +31,7 @@ public final class LockWaits {
       unsentBytes = link.getUnsentBytesThrough(requestId);
     }
 
-    /** Returns whether bytes of this or an earlier request have left since the last call. */
+    /** Returns whether bytes of this request, or bytes it awaits, have left since the last call. */
     boolean pollUploadProgress() {
       long previousBytes = unsentBytes;
       unsentBytes = previousBytes == 0 ? 0 : link.getUnsentBytesThrough(requestId);

@@ -224,13 +224,17 @@ final class SendLane {
     return queuedFrameBytes + wholeTransferBytes;
   }
 
-  /** Counts the earlier frames for a frame, and the earlier transfers for a transfer. */
+  /**
+   * Counts the earlier frames for a frame, and the earlier transfers for a transfer. It adds one
+   * byte for each turn that a transfer awaits, so that the chunks of later transfers lower the
+   * result too. Those turns are finite: their count only falls until the transfer's own next chunk.
+   */
   long getUnsentBytesThrough(long requestId) {
     long unsentBytes = 0;
     for (Transfer transfer : transfers) {
       unsentBytes += transfer.message.getTotalBytes() - transfer.sentBytes;
       if (transfer.requestId == requestId) {
-        return unsentBytes;
+        return unsentBytes + countPrecedingTurns(transfer);
       }
     }
     unsentBytes = 0;
@@ -289,6 +293,18 @@ final class SendLane {
       }
     }
     return false;
+  }
+
+  /** Returns 0 if {@code transfer} awaits a window, a part or admission, and not its turn. */
+  private int countPrecedingTurns(Transfer transfer) {
+    int turnCount = 0;
+    for (Transfer active : activeTransfers) {
+      if (active.equals(transfer)) {
+        return transfer.getSendableBytes() > 0 ? turnCount : 0;
+      }
+      turnCount++;
+    }
+    return 0;
   }
 
   private Transfer selectTransfer() {

@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  * reconnect. Thread-safe; never call it on an event loop.
  *
  * <p>A request times out once no part of its own or an earlier request's reply has arrived for the
- * timeout. Chunks also count if their request was sent within its first timeout, and so may have
- * overtaken it on the server. All those are finite, so a request that is never answered times out.
+ * timeout. A later request may overtake it or take turns with it, so that request's chunks and
+ * {@link Loaded} parts also count, unless it was sent after a whole timeout without a part of this
+ * request's own reply. All those are finite, so a request that is never answered times out.
  */
 public final class ControlClient implements AutoCloseable {
   private static final String NAME = "control";
@@ -113,7 +114,7 @@ public final class ControlClient implements AutoCloseable {
    * @throws ControlException if the server refuses, the connection closes or the timeout passes
    */
   public <R extends Message> R call(Message request, Class<R> replyType) {
-    PendingRequest pending = new PendingRequest(request);
+    PendingRequest pending = new PendingRequest(request, scheduler.getNanos());
     scheduler.execute(() -> exchange.send(pending));
     Message reply = awaitReply(pending);
     if (replyType.isInstance(reply)) {
@@ -141,7 +142,7 @@ public final class ControlClient implements AutoCloseable {
         Thread.currentThread().interrupt();
         return new Refused(ErrorCode.UNAVAILABLE, "interrupted");
       } catch (TimeoutException | ExecutionException _) {
-        remainingNanos = timeout.toNanos() - (System.nanoTime() - pending.progressNanos);
+        remainingNanos = timeout.toNanos() - (scheduler.getNanos() - pending.progressNanos);
       }
     }
     return new Refused(ErrorCode.UNAVAILABLE, "no reply within " + timeout.toMillis() + " ms");
@@ -151,11 +152,18 @@ public final class ControlClient implements AutoCloseable {
     final Message request;
     final CompletableFuture<Message> reply = new CompletableFuture<>();
     final List<Version> versions = new ArrayList<>();
-    final long startNanos = System.nanoTime();
-    volatile long progressNanos = startNanos;
+    final long startNanos;
 
-    PendingRequest(Message request) {
+    /** When the last chunk or part of its own reply arrived; initially {@link #startNanos}. */
+    long ownProgressNanos;
+
+    volatile long progressNanos;
+
+    PendingRequest(Message request, long startNanos) {
       this.request = request;
+      this.startNanos = startNanos;
+      this.ownProgressNanos = startNanos;
+      this.progressNanos = startNanos;
     }
   }
 
@@ -207,10 +215,11 @@ public final class ControlClient implements AutoCloseable {
       if (pending == null) {
         return;
       }
-      long nowNanos = System.nanoTime();
+      long nowNanos = scheduler.getNanos();
       pendingRequests.tailMap(requestId).values().forEach(later -> later.progressNanos = nowNanos);
       Message reply = message;
       if (message instanceof Loaded part && pending.request instanceof Load load) {
+        recordPart(pending);
         pending.versions.addAll(part.versions());
         if (pending.versions.size() < load.oids().length) {
           return;
@@ -223,10 +232,17 @@ public final class ControlClient implements AutoCloseable {
 
     @Override
     public void onChunk(long requestId) {
-      long nowNanos = System.nanoTime();
       PendingRequest answered = pendingRequests.get(requestId);
+      if (answered != null) {
+        recordPart(answered);
+      }
+    }
+
+    private void recordPart(PendingRequest answered) {
+      long nowNanos = scheduler.getNanos();
+      answered.ownProgressNanos = nowNanos;
       for (PendingRequest pending : pendingRequests.values()) {
-        if (answered != null && answered.startNanos - pending.startNanos < timeout.toNanos()) {
+        if (answered.startNanos - pending.ownProgressNanos < timeout.toNanos()) {
           pending.progressNanos = nowNanos;
         }
       }
