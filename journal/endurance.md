@@ -63,7 +63,7 @@ Two heap dumps each of server 0 and the clients, one of the job, and a class his
 | Clients: resident memory | 6,886, 8,660, 10,209 | Not judged. By calculation, the caches' write buffers fill to 6,400, and the checker's record adds 1,200 an hour |
 | Server 0: live heap | 125, 140, 140 | The node cache filled in 13 minutes, to 36. A primary has 30 more, for recently written keys. The second run had 0.15x, so the same filling probably was its 7 MiB a quarter |
 | Server 0: resident memory | 1,441, 1,518, 1,572 | The JVM's own count rose by 28: compiled code and buffers. About 200 are in the C library's arenas. The increments shrink |
-| Server 0: descriptors | 338, 364, 391 | One for each segment. The others stay at 144, 143, 140 |
+| Server 0: descriptors | 338, 364, 391 | One for each segment. The others stayed at 144, 143, 140, but [rose in the fourth run](bugs/bug-985-endurance.md#open-descriptors-of-index-files) |
 | Job: live heap | 29, 32, 34 | `StripedBufferPool` has 128 slots, chosen by thread ID. Each round starts 8 new threads, so the slots fill in 16 rounds, which adds 7. It then stayed at 34 |
 | Sorted runs | 541, 970, 1,321 | They follow the entries: 13.8, 14.6 and 13.9 for each million. The most on one path stay at 26 |
 | Server 0: data directory | 2,394, 3,382, 4,296 | It follows the live data: 307%, 247% and 222% of it |

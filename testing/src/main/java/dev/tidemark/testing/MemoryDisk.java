@@ -113,6 +113,10 @@ public final class MemoryDisk implements Disk {
     capacityBytes = newCapacityBytes;
   }
 
+  public synchronized int getOpenFileCount() {
+    return openFiles.size();
+  }
+
   /** Closes every file and keeps the page cache. */
   public synchronized void killProcess() {
     openFiles.clear();

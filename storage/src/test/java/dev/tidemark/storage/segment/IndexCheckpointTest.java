@@ -3,6 +3,7 @@ package dev.tidemark.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.storage.StoreReader;
+import dev.tidemark.testing.ExpectedFailure;
 import dev.tidemark.testing.MemoryDisk;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -82,6 +83,21 @@ final class IndexCheckpointTest {
 
     // A change itself takes 24 bytes.
     assertThat(writtenBytes / changeCount).isLessThan(48);
+  }
+
+  /** bin/check-endurance counts these descriptors, which rise with the number of index files. */
+  @Test
+  @ExpectedFailure(bug = 985, message = "open index files")
+  void renewalsLeaveFewFilesOpen() throws IOException {
+    int oidCount = 4 * IndexPage.SLOT_COUNT;
+    IntStream.range(0, oidCount).forEach(oid -> index.putEntry(oid, 1, 0));
+    writeCheckpoint();
+    for (int round = 0; round < 100; round++) {
+      random.ints(20_000, 0, oidCount).forEach(oid -> index.putEntry(oid, 2, oid));
+      writeCheckpoint();
+
+      assertThat(disk.getOpenFileCount()).as("open index files").isLessThan(10);
+    }
   }
 
   @Test
