@@ -156,6 +156,7 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [Where the main job's time goes](time-table.md)
 - [The speed of release 0.5, before and after](speed-0.5.md)
 - [Long runs of release 0.5: the stalls, the deltas and the overload](long-runs-0.5.md)
+- [The final figures of release 0.5, and where the time goes](final-figures-0.5.md)
 - [Figures of earlier code](earlier-figures.md)
 - [The hard cases on separate machines, with release 0.5](separate-machines-0.5.md)
 

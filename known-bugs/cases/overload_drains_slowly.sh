@@ -2,7 +2,7 @@
 # the goodput during it stays at 75% of the peak.
 # Trigger: 2.4 times the publisher's load for 40 s, on three CPUs. CONTROL=1 offers a 16th of that.
 # Expected: both figures hold.
-# Got: the backlog of 50,000 transactions takes 20 s to drain.
+# Got: the backlog of 50,000 transactions takes 14 to 20 s to drain.
 # The case starts its own servers.
 set -euo pipefail
 trap 'exit 2' ERR
