@@ -180,3 +180,4 @@ time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs) 
 - [The generic tests, on release 0.4](generic-tests.md)
 - [A search for intermittent tests before release 0.5](intermittent-tests-0.5.md)
 - [Review of the checks that were changed after they had failed](changed-checks.md)
+- [The last check of release 0.5](last-check-0.5.md)
