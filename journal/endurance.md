@@ -69,3 +69,7 @@ Two heap dumps each of server 0 and the clients, one of the job, and a class his
 | Server 0: data directory | 2,394, 3,382, 4,296 | It follows the live data: 307%, 247% and 222% of it |
 
 The server also keeps a few small objects for each summary file of the change log, whose tiers are [bounded](../docs/storage.md#change-log): under 0.1 MiB after half an hour.
+
+The fourth run, of b1a51a82, lasted the whole hour, with 30 faults. **It lost no commit and gave no wrong answer, but exited with 8: one of the 16 judged figures grew.** Server 0's other descriptors had means of 144, 153, 168 and 206, because [index files stay open](bugs/bug-985-endurance.md#open-descriptors-of-index-files).
+The live heap was 548, 655, 656 and 669 MiB for the clients, 132, 139, 142 and 141 for server 0, and 29, 32, 34 and 35 for the job. Server 0's resident memory was 1,488, 1,551, 1,574 and 1,591 MiB.
+It checked 12,138,635 answers, and 818,975 objects were equal on three servers and in the restored backup. Of the transactions 0.31% failed, all but 65 around the first fault, which kills all servers.
